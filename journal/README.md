@@ -62,6 +62,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Tokens and the writer key without a key range](signed-set.md)
 - [Logins, limits and the access query](logins.md)
 - [A revoked map file, and an ended declaration of the writer key](revoked-map-and-ended-declaration.md)
+- [Joins and self-renewal](joins.md)
 - [Authenticating the writer of a value](writer-keys.md)
 - [Revoking certificates and rotating keys](key-rotation.md)
 - [Message log: durability at the price of one sync](message-log.md)

@@ -157,8 +157,7 @@ func verifyCertificate(certificate *x509.Certificate, authorities *x509.CertPool
 	if instant.After(certificate.NotAfter) {
 		instant = certificate.NotAfter
 	}
-	options := x509.VerifyOptions{Roots: authorities, CurrentTime: instant, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := certificate.Verify(options); err != nil {
+	if err := identity.VerifyCertificate(authorities, certificate, x509.ExtKeyUsageClientAuth, instant); err != nil {
 		return identity.Peer{}, err
 	}
 	return identity.ParsePeer(certificate)

@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wayward-custody/sharevault/internal/admin/provision"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/core/access"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/testbed/devcluster"
 )
@@ -48,34 +51,40 @@ func newCertificateCommand() *cobra.Command {
 	return command
 }
 
+// holderFlags select the role and rights of a new certificate.
+type holderFlags struct {
+	grants                []string
+	isOperator, isMonitor bool
+	provisionerSite       string
+	dailyLimit            uint32
+}
+
 func newCertificateIssueCommand() *cobra.Command {
 	var flags certificateFlags
-	var grants []string
+	var holder holderFlags
 	var outputDirectory string
-	var isOperator, isMonitor, mayOverwrite bool
+	var mayOverwrite bool
 	command := &cobra.Command{
-		Use:   "issue NAME (--allow PERMISSIONS:PREFIX | --operator | --monitor)",
-		Short: "Issue a client, operator or monitor certificate with a new key",
-		Long: "Write NAME.pem, NAME.key and NAME.toml, a copy of the client configuration that\n" +
-			"uses them. A running process adopts overwritten files of the same NAME and role.",
+		Use:   "issue NAME (--allow PERMISSIONS:PREFIX | --operator | --monitor | --provisioner SITE)",
+		Short: "Issue a client, operator, monitor or provisioner certificate with a new key",
+		Long: "Write NAME.pem, NAME.key, the configuration NAME.toml, and copies of the cluster files it needs.\n" +
+			"The files work on any machine, in any directory. A running process adopts overwritten files of the\n" +
+			"same NAME and role.",
 		Example: "  sharevault certificate issue billing --allow read+write:accounts --allow read:shared --ttl 720h\n" +
 			"  sharevault get accounts/1 --config billing.toml",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			peer, err := parseCertificateHolder(arguments[0], grants, isOperator, isMonitor)
+			if command.Flags().Changed("daily-limit") && (holder.provisionerSite == "" || holder.dailyLimit == 0) {
+				return fmt.Errorf("--daily-limit is %d, expected at least 1, with --provisioner", holder.dailyLimit)
+			}
+			peer, err := holder.parsePeer(arguments[0])
 			if err != nil {
 				return err
-			}
-			base, err := filepath.Abs(filepath.Join(outputDirectory, peer.Name))
-			if err != nil {
-				return err
-			}
-			for _, file := range []string{base + ".pem", base + ".key", base + ".toml"} {
-				if _, err := os.Lstat(file); err == nil && !mayOverwrite {
-					return fmt.Errorf("%s exists; pass --force to replace it", file)
-				}
 			}
 			settings, authority, err := flags.loadAuthority()
+			if err == nil && peer.Role == identity.RoleProvisioner {
+				peer.JoinRights, err = holder.getJoinRights(settings.MapFile)
+			}
 			if err != nil {
 				return err
 			}
@@ -83,54 +92,76 @@ func newCertificateIssueCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			settings.TLS.CertificateFile, settings.TLS.KeyFile = base+".pem", base+".key"
-			if err := errors.Join(credentials.Save(base+".pem", base+".key"), saveIssuedConfig(base+".toml", settings)); err != nil {
+			configFile, err := provision.SaveClientFiles(outputDirectory, settings, credentials, mayOverwrite)
+			if err != nil {
 				return err
 			}
 			certificate := credentials.GetSnapshot().Certificate
-			expiresAt, publicKey := certificate.NotAfter.Format(time.RFC3339), fmt.Sprint(revocation.GetPublicKey(certificate))
-			fields := map[string]any{"config_file": base + ".toml", "role": peer.Role.String(), "name": peer.Name, "expires_at": expiresAt, "public_key": publicKey}
-			return printReport(command.OutOrStdout(), flags.isJSON, fields, fmt.Sprintf("%s.toml: %v, expires at %s, public key %s\n", base, peer, expiresAt, publicKey))
+			expiresAt := certificate.NotAfter.Format(time.RFC3339)
+			publicKey := revocation.GetPublicKey(certificate).String()
+			fields := map[string]any{
+				"config_file": configFile, "role": peer.Role.String(), "name": peer.Name, "expires_at": expiresAt,
+				"public_key": publicKey,
+			}
+			text := fmt.Sprintf("%s: %v, expires at %s, public key %s", configFile, peer, expiresAt, publicKey)
+			if limit := peer.JoinRights.DailyLimit; limit > 0 {
+				fields["daily_limit"], text = limit, fmt.Sprintf("%s, %d joins a day", text, limit)
+			}
+			return printReport(command.OutOrStdout(), flags.isJSON, fields, text+"\n")
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().DurationVar(&flags.lifetime, "ttl", identity.DefaultLifetime, "time until the certificate expires")
-	command.Flags().StringArrayVar(&grants, "allow", nil, "a client's rights, such as read+write+delete:app/db or read:*; repeatable")
-	command.Flags().BoolVar(&isOperator, "operator", false, "issue an operator certificate")
-	command.Flags().BoolVar(&isMonitor, "monitor", false, "issue a certificate that can only request the status of nodes")
-	command.Flags().StringVar(&outputDirectory, "output-directory", ".", "directory of the three files")
-	command.Flags().BoolVar(&mayOverwrite, "force", false, "replace existing files")
+	set := command.Flags()
+	set.DurationVar(&flags.lifetime, "ttl", identity.DefaultLifetime, "time until the certificate expires")
+	set.StringArrayVar(&holder.grants, "allow", nil,
+		"a client's rights, such as read+write+delete:app/db or read:*; repeatable")
+	set.BoolVar(&holder.isOperator, "operator", false, "issue an operator certificate")
+	set.BoolVar(&holder.isMonitor, "monitor", false, "issue a certificate that can only request the status of nodes")
+	set.StringVar(&holder.provisionerSite, "provisioner", "",
+		"issue a certificate that can only replace the dead nodes of the present groups of `SITE`")
+	set.Uint32Var(&holder.dailyLimit, "daily-limit", 0,
+		"joins that a provisioner's site may have in 24 hours; default: twice its groups, plus 2")
+	set.StringVar(&outputDirectory, "output-directory", ".", "directory of the files")
+	set.BoolVar(&mayOverwrite, "force", false, "replace existing files")
 	return command
 }
 
-// saveIssuedConfig changes only the keys that name the cluster and the credentials if file is
-// a valid client configuration, so that settings such as delete_retention_seconds stay.
-func saveIssuedConfig(file string, settings *config.Client) error {
-	if _, err := config.LoadClient(file); err != nil {
-		return config.Save(file, settings)
+// parsePeer leaves the rights of a provisioner to [holderFlags.getJoinRights].
+func (f *holderFlags) parsePeer(name string) (identity.Peer, error) {
+	rights, err := access.ParseRights(f.grants...)
+	if err != nil {
+		return identity.Peer{}, err
 	}
-	return config.UpdateKeys(file, settings, []string{
-		"map_file", "writer_key_file", "partition_file", "map_service_addresses", "collector_addresses",
-		"authority_file", "certificate_file", "key_file",
-	})
+	if !filepath.IsLocal(name) || name != filepath.Base(name) || name == "." {
+		return identity.Peer{}, fmt.Errorf("NAME is %q, expected a file name without a directory", name)
+	}
+	var roles []identity.Role
+	for role, isSelected := range map[identity.Role]bool{
+		identity.RoleClient: !rights.IsZero(), identity.RoleOperator: f.isOperator, identity.RoleMonitor: f.isMonitor,
+		identity.RoleProvisioner: f.provisionerSite != "",
+	} {
+		if isSelected {
+			roles = append(roles, role)
+		}
+	}
+	if len(roles) != 1 {
+		return identity.Peer{}, errors.New("expected either --allow or --operator or --monitor or --provisioner")
+	}
+	return identity.Peer{Role: roles[0], Name: name, Rights: rights}, nil
 }
 
-func parseCertificateHolder(name string, grants []string, isOperator, isMonitor bool) (identity.Peer, error) {
-	rights, err := access.ParseRights(grants...)
-	switch {
-	case err != nil:
-		return identity.Peer{}, err
-	case !filepath.IsLocal(name) || name != filepath.Base(name) || name == ".":
-		return identity.Peer{}, fmt.Errorf("NAME is %q, expected a file name without a directory", name)
-	case (isOperator || isMonitor) != rights.IsZero() || isOperator && isMonitor:
-		return identity.Peer{}, errors.New("expected either --allow or --operator or --monitor")
-	case isMonitor:
-		return identity.Peer{Role: identity.RoleMonitor, Name: name}, nil
-	case isOperator:
-		return identity.Peer{Role: identity.RoleOperator, Name: name}, nil
-	default:
-		return identity.Peer{Role: identity.RoleClient, Name: name, Rights: rights}, nil
+func (f *holderFlags) getJoinRights(mapFile string) (identity.JoinRights, error) {
+	clusterMap, err := config.LoadMapWithAdditions(mapFile)
+	if err != nil {
+		return identity.JoinRights{}, err
 	}
+	site := slices.IndexFunc(clusterMap.Sites, func(site placement.Site) bool { return site.Name == f.provisionerSite })
+	if site < 0 {
+		return identity.JoinRights{}, fmt.Errorf("--provisioner is %q, expected the name of a site in %s",
+			f.provisionerSite, mapFile)
+	}
+	groups := slices.DeleteFunc(clusterMap.ListSiteGroups(site), clusterMap.IsRemoved)
+	return identity.NewJoinRights(groups, cmp.Or(f.dailyLimit, enrollment.GetDefaultDailyLimit(len(groups)))), nil
 }
 
 func newCertificateRenewCommand() *cobra.Command {

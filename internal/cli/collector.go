@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/server/collector"
 )
 
@@ -23,6 +24,7 @@ func newCollectorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			go enrollment.RunRenewals(command.Context(), settings.Client.TLS, settings.Client.CollectorAddresses, logger)
 			return collector.Run(command.Context(), settings, logger)
 		},
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/testbed/campaign"
+	"github.com/wayward-custody/sharevault/internal/testbed/devcluster"
 )
 
 func newDevAgeCommand(directory *string) *cobra.Command {
@@ -22,7 +23,8 @@ func newDevAgeCommand(directory *string) *cobra.Command {
 		Short: "Put months of deaths and reboots on the cluster, and check that nothing wears out",
 		Long: "Kill, wipe, replace and reboot the nodes of the running local cluster on a fixed schedule, while clients\n" +
 			"read all of --keys new secrets and rewrite a tenth. Then destroy a rack in each site, and check its repair,\n" +
-			"every history, the audit, and the growth of disk and memory. The cluster stays up, aged and healthy.",
+			"every history, the audit, and the growth of disk and memory. The cluster stays up, aged and healthy.\n" +
+			"Each replacement is a join, while the authority's key is moved to keys/ca.key.offline.",
 		Example: "  sharevault dev age\n  sharevault dev age --deaths 10 --reboots 0 --closed-loop --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -46,7 +48,9 @@ func newDevAgeCommand(directory *string) *cobra.Command {
 	return command
 }
 
-func runAgeing(ctx context.Context, directory string, options campaign.AgeingOptions) (*campaign.AgeingReport, error) {
+func runAgeing(
+	ctx context.Context, directory string, options campaign.AgeingOptions,
+) (_ *campaign.AgeingReport, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -55,9 +59,30 @@ func runAgeing(ctx context.Context, directory string, options campaign.AgeingOpt
 		return nil, err
 	}
 	defer cluster.closeClients()
+	restoreAuthorityKey, err := prepareJoins(cluster.Cluster, directory)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, restoreAuthorityKey()) }()
 	options.CheckHealth = cluster.checkFullHealth
 	options.Logger.Info("starting to age the cluster", "seed", options.Seed)
 	return campaign.RunAgeing(ctx, ageingCluster{cluster, directory}, cluster.clusterMap, cluster.stores, options)
+}
+
+// prepareJoins issues the provisioners, and then moves the authority's key to a name that no command reads.
+func prepareJoins(cluster *devcluster.Cluster, directory string) (restoreAuthorityKey func() error, err error) {
+	// The run has the deaths of months, in addition to those of earlier runs.
+	const dailyLimit = 1_000_000
+	keyFile := devcluster.GetAuthorityKeyFile(directory)
+	offlineFile := keyFile + ".offline"
+	restoreAuthorityKey = func() error { return os.Rename(offlineFile, keyFile) }
+	if _, err := os.Stat(keyFile); errors.Is(err, os.ErrNotExist) {
+		_ = restoreAuthorityKey() // An earlier run may have been killed. Otherwise the next step reports the key.
+	}
+	if err := cluster.PrepareJoins(dailyLimit); err != nil {
+		return nil, err
+	}
+	return restoreAuthorityKey, os.Rename(keyFile, offlineFile)
 }
 
 // ageingCluster implements campaign.AgeingCluster.
@@ -65,6 +90,12 @@ type ageingCluster struct {
 	*loadedCluster
 	directory string
 }
+
+// Kill always wipes, and leaves it to the audit to notice the loss.
+func (c ageingCluster) Kill(target devcluster.Target, _ bool) error { return c.DestroyNodes(target) }
+
+// Replace needs neither an operator nor the authority's key.
+func (c ageingCluster) Replace(target devcluster.Target) error { return c.JoinNodes(target) }
 
 func (c ageingCluster) CollectStatus(ctx context.Context) (*status.Report, error) {
 	return c.collector.CollectWithAudit(ctx)

@@ -13,6 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/heap"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/gateway"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/gateway/login"
@@ -59,6 +60,7 @@ func newGatewayCommand() *cobra.Command {
 			if err := validateMonitoringTokens(settings); err != nil {
 				return err
 			}
+			go enrollment.RunRenewals(command.Context(), settings.Client.TLS, settings.Client.CollectorAddresses, logger)
 			drainer, ctx := gateway.NewDrainer(command.Context(), drainTime, metrics.ReadinessPath)
 			return runGateway(ctx, drainer, settings, maxInFlightCount, &tasks, logger)
 		},

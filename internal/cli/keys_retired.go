@@ -3,11 +3,14 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
+	"github.com/wayward-custody/sharevault/internal/admin/provision"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -24,6 +27,12 @@ const (
 func (s nodeSelection) pruneRetiredKeys(
 	ctx context.Context, options keyadmin.RetiredKeyOptions,
 ) ([]keyadmin.RetiredKey, error) {
+	// The key of a machine that a join has replaced is retired first.
+	if _, err := os.Stat(filepath.Join(options.Directory, provision.MapFile)); err == nil {
+		if _, err := s.syncJoinedNodes(ctx, options.Directory); err != nil {
+			return nil, err
+		}
+	}
 	options.Map = s.collector.GetMap()
 	options.Call = func(
 		ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message,

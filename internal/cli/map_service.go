@@ -14,6 +14,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapservice"
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 )
@@ -34,6 +35,7 @@ func newMapServiceCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			go enrollment.RunRenewals(command.Context(), settings.TLS, settings.CollectorAddresses, logger)
 			return runMapServer(command.Context(), settings, logger)
 		},
 	}

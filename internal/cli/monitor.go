@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/gateway"
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 	"github.com/wayward-custody/sharevault/internal/server/monitor"
@@ -42,6 +43,7 @@ func newMonitorCommand() *cobra.Command {
 				return err
 			}
 			settings.ListenAddress = cmp.Or(listenAddress, settings.ListenAddress)
+			go enrollment.RunRenewals(command.Context(), settings.Client.TLS, settings.Client.CollectorAddresses, logger)
 			return runMonitor(command, settings, interval, logger)
 		},
 	}

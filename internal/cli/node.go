@@ -5,6 +5,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/base/heap"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/server/node"
 )
 
@@ -26,12 +27,14 @@ func newNodeCommand() *cobra.Command {
 			}
 			heap.SetGrowth(heap.NodeGrowthPercent, heap.MinNodeGrowthBytes)
 			heap.LimitGrowth(heap.NodeGrowthPercent, heap.MaxNodeGrowthBytes)
+			go enrollment.RunRenewals(command.Context(), settings.TLS, settings.CollectorAddresses, logger)
 			return node.Run(command.Context(), settings, node.Options{ShouldDrain: true}, logger)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "node configuration file")
 	logging.addFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
-	command.AddCommand(newNodeDrainCommand(), newNodeWaitCommand(), newNodeReplaceCommand(), newNodeForceRecoveryCommand())
+	command.AddCommand(newNodeListCommand(), newNodeDrainCommand(), newNodeWaitCommand(), newNodeReplaceCommand(),
+		newNodeJoinCommand(), newNodeSyncCommand(), newNodeForceRecoveryCommand())
 	return command
 }

@@ -11,7 +11,9 @@ import (
 	"github.com/wayward-custody/sharevault/internal/admin/inventory"
 	"github.com/wayward-custody/sharevault/internal/admin/maintenance"
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
@@ -19,16 +21,19 @@ func newNodeReplaceCommand() *cobra.Command {
 	var flags clientFlags
 	var replacement maintenance.Replacement
 	var inventoryFile string
-	var timeout time.Duration
+	var timeout, tokenLifetime time.Duration
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "replace NODE --id ID",
-		Short: "Revoke a node's machine, and write the keys and bundle of its replacement",
+		Short: "Revoke a node's machine, and write the keys and bundle of its replacement, or print a join token",
 		Long: "Revoke the old machine, issue the node's next incarnation with new keys, and update the\n" +
 			"bundle of its host. A running old machine exits. One that does not answer needs --powered-off.\n" +
+			"With a provisioner's --config, print a single-use token for \"node join\" instead. That needs no\n" +
+			"authority's key, but --powered-off, and 7 members of the group that serve without the node.\n" +
 			"Repeating the command with the same --id completes the same replacement.\n\n" + nodeSelectorHelp,
-		Example: "  sharevault node replace node-2-0-7 --id ticket-4711 --powered-off --dir cluster",
-		Args:    cobra.ExactArgs(1),
+		Example: "  sharevault node replace node-2-0-7 --id ticket-4711 --powered-off --dir cluster\n" +
+			"  sharevault node replace node-2-0-7 --id ticket-4711 --powered-off --config east-1.toml >token",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, selectors []string) (err error) {
 			replacement.Files.Directory = flags.directory
 			if inventoryFile != "" {
@@ -37,6 +42,12 @@ func newNodeReplaceCommand() *cobra.Command {
 				}
 			}
 			return runWithNodes(&flags, selectors, func(selection nodeSelection) error {
+				if selection.collector.GetCredentials().GetPeer().Role == identity.RoleProvisioner {
+					return selection.printJoinTokens(command, &replacement, tokenLifetime, isJSON)
+				}
+				if command.Flags().Changed("ttl") {
+					return errors.New("--ttl applies to a join token, which needs the --config of a provisioner")
+				}
 				results, err := selection.replaceNodes(command.Context(), selectors[0], replacement)
 				if err != nil {
 					return err
@@ -68,6 +79,8 @@ func newNodeReplaceCommand() *cobra.Command {
 	set.StringArrayVar(&replacement.LogDirectories, "logs", nil,
 		"with --powered-off, a directory with surviving message logs, which audits then require; repeatable (default without collectors: --dir)")
 	set.DurationVar(&timeout, "wait-healthy", 0, "then wait up to this long until the replacement serves and its group is whole")
+	set.DurationVar(&tokenLifetime, "ttl", enrollment.DefaultTokenLifetime,
+		"time until a join token expires; at most 24h")
 	addJSONFlag(command, &isJSON)
 	cobra.CheckErr(command.MarkFlagRequired("id"))
 	return command
@@ -79,6 +92,10 @@ func (s nodeSelection) replaceNodes(ctx context.Context, selector string, replac
 		return nil, err
 	}
 	err = provision.RunLocked(replacement.Files.Directory, func() error {
+		// A join that this misses makes the reservation fail.
+		if _, err := maintenance.SyncJoinedNodes(ctx, s.collector, replacement.Files.Directory); err != nil {
+			return err
+		}
 		for _, replacement.Node = range s.nodes {
 			result, err := maintenance.ReplaceNode(ctx, s.collector, replacement)
 			if err != nil {

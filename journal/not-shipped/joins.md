@@ -1,6 +1,6 @@
 # Replacement without the authority's key
 
-**Not shipped.** The code of this entry exists only in commit 66d0846, which squashes the commits named below.
+**Not shipped.** [A port](../joins.md) is. The code of this entry exists only in commit 66d0846, which squashes the commits named below.
 
 ## Problem
 

@@ -88,9 +88,12 @@ func (o *Operator) CheckAuthorityRetirement(ctx context.Context, certificateFile
 	if err != nil {
 		return err
 	}
+	newest := x509.NewCertPool()
+	newest.AddCert(trusted[0])
 	for _, file := range append(slices.Clone(certificateFiles), o.settings.TLS.CertificateFile) {
 		certificate, loadErr := identity.LoadCertificate(file)
-		if loadErr == nil && certificate.CheckSignatureFrom(trusted[0]) != nil {
+		if loadErr == nil &&
+			identity.VerifyCertificate(newest, certificate, x509.ExtKeyUsageAny, certificate.NotAfter) != nil {
 			loadErr = fmt.Errorf("%s is not signed by the new authority; run `certificate renew`", file)
 		}
 		err = errors.Join(err, loadErr)

@@ -18,6 +18,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
@@ -30,6 +31,14 @@ const (
 )
 
 var changeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// ValidateChangeID checks the name of a replacement.
+func ValidateChangeID(id string) error {
+	if !changeIDPattern.MatchString(id) {
+		return fmt.Errorf("--id is %q, expected 1 to 128 letters, digits, dots, hyphens and underscores", id)
+	}
+	return nil
+}
 
 // ErrNotFenced reports an old machine that may still answer reads.
 var ErrNotFenced = errors.New("the old machine may still be running")
@@ -68,7 +77,7 @@ type Result struct {
 	Name        string                `json:"name"`
 	Incarnation placement.Incarnation `json:"incarnation"`
 	Address     string                `json:"address"`
-	Bundle      string                `json:"bundle"`
+	Bundle      string                `json:"bundle,omitempty"`
 }
 
 // ReplaceNode fences the old machine, issues the next incarnation, and writes its bundle.
@@ -77,8 +86,8 @@ type Result struct {
 // write can count the new one while a read counts the old one. So no key of the new
 // one exists until the old one has confirmed its revocation, or is stated to be off.
 func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement) (*Result, error) {
-	if !changeIDPattern.MatchString(r.ChangeID) {
-		return nil, fmt.Errorf("--id is %q, expected 1 to 128 letters, digits, dots, hyphens and underscores", r.ChangeID)
+	if err := ValidateChangeID(r.ChangeID); err != nil {
+		return nil, err
 	}
 	clusterMap := collector.GetMap()
 	name := provision.GetNodeName(clusterMap, r.Node)
@@ -98,7 +107,7 @@ func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement
 	}
 	// A node that misses the evidence learns it from the others.
 	survey := revocation.SurveyNodes(ctx, collector.GetPool(), clusterMap, r.Node, certificate.Raw)
-	if latest := findLatestEvidence(survey.Evidence); latest.Incarnation > peer.Incarnation {
+	if latest := revocation.FindLatestEvidence(survey.Evidence); latest.Incarnation > peer.Incarnation {
 		return nil, r.reportConflict(name, latest)
 	}
 	if change != nil {
@@ -112,7 +121,7 @@ func ReplaceNode(ctx context.Context, collector *status.Collector, r Replacement
 
 // ensureIncarnation leaves the cluster directory with the incarnation of r.ChangeID.
 func (r Replacement) ensureIncarnation(ctx context.Context, collector *status.Collector, initialMap *placement.Map, name string) error {
-	_, current, err := provision.LoadNodeCertificate(r.Files.Directory, name)
+	currentCertificate, current, err := provision.LoadNodeCertificate(r.Files.Directory, name)
 	if err != nil {
 		return err
 	}
@@ -124,6 +133,9 @@ func (r Replacement) ensureIncarnation(ctx context.Context, collector *status.Co
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
+	case saved.Incarnation == current.Incarnation && identity.ListJoins(currentCertificate) != nil:
+		return errors.Join(newJoinConflict(name, current.Incarnation),
+			r.removePendingCredentials(name, current.Incarnation))
 	case saved.Incarnation == current.Incarnation:
 		return r.removePendingCredentials(name, current.Incarnation)
 	case saved.Incarnation == current.Incarnation+1:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
@@ -57,46 +56,33 @@ func (r Replacement) prepareCredentials(ctx context.Context, collector *status.C
 		return pending, err
 	}
 	survey := revocation.SurveyNodes(ctx, collector.GetPool(), collector.GetMap(), r.Node, nil)
-	if latest := findLatestEvidence(survey.Evidence); latest.Incarnation >= next {
+	if latest := revocation.FindLatestEvidence(survey.Evidence); latest.Incarnation >= next {
 		return nil, r.abandonIncarnation(name, next, latest)
 	}
-	if err := r.checkMajority(survey.AnswerCount, survey.MajorityCount); err != nil {
+	if err := r.applyMajorityWaiver(survey.CheckMajority()); err != nil {
 		return nil, err
 	}
 	return provision.IssueNextIncarnation(r.Files, name)
 }
 
-// reserveIncarnation returns nil once a majority of the other nodes holds the key of offered, which
-// no other key of that incarnation can then achieve.
-func (r Replacement) reserveIncarnation(ctx context.Context, collector *status.Collector, name string, offered revocation.Evidence) error {
-	survey := revocation.SurveyNodes(ctx, collector.GetPool(), collector.GetMap(), r.Node, offered.Certificate.Raw)
-	others := slices.DeleteFunc(slices.Clone(survey.Evidence), func(known revocation.Evidence) bool {
-		return revocation.GetPublicKey(known.Certificate) == revocation.GetPublicKey(offered.Certificate)
-	})
-	confirmationCount, latest := len(survey.Evidence)-len(others), findLatestEvidence(others)
-	if latest.Incarnation > offered.Incarnation || latest.Incarnation == offered.Incarnation && confirmationCount < survey.MajorityCount {
-		return r.abandonIncarnation(name, offered.Incarnation, latest)
+// reserveIncarnation is [revocation.ReserveIncarnation] with the operator's waiver and remedies.
+func (r Replacement) reserveIncarnation(
+	ctx context.Context, collector *status.Collector, name string, offered revocation.Evidence,
+) error {
+	err := revocation.ReserveIncarnation(ctx, collector.GetPool(), collector.GetMap(), r.Node, offered)
+	if conflict, isConflict := errors.AsType[*revocation.ConflictError](err); isConflict {
+		return r.abandonIncarnation(name, offered.Incarnation, conflict.Latest)
 	}
-	return r.checkMajority(confirmationCount, survey.MajorityCount)
+	return r.applyMajorityWaiver(err)
 }
 
-func (r Replacement) checkMajority(nodeCount, majorityCount int) error {
-	if nodeCount >= majorityCount || r.IsMajorityWaived {
+// applyMajorityWaiver takes nil or a [revocation.MajorityError].
+func (r Replacement) applyMajorityWaiver(majorityErr error) error {
+	if majorityErr == nil || r.IsMajorityWaived {
 		return nil
 	}
-	return fmt.Errorf("%w: %d nodes confirmed that the next incarnation of node %v is unused, expected %d; "+
-		"repeat the command, with --without-majority if no other copy of the cluster directory has replaced the node",
-		client.ErrUnavailable, nodeCount, r.Node, majorityCount)
-}
-
-// findLatestEvidence returns incarnation 0 if evidence is empty.
-func findLatestEvidence(evidence []revocation.Evidence) (latest revocation.Evidence) {
-	for _, known := range evidence {
-		if known.Incarnation > latest.Incarnation {
-			latest = known
-		}
-	}
-	return latest
+	return fmt.Errorf("%w: %w; repeat the command, with --without-majority if no join and no other copy "+
+		"of the cluster directory has replaced the node", client.ErrUnavailable, majorityErr)
 }
 
 // abandonIncarnation also removes the record, so that r.ChangeID is not credited with the incarnation of latest.
@@ -107,9 +93,17 @@ func (r Replacement) abandonIncarnation(name string, incarnation placement.Incar
 
 // reportConflict saves the certificate of latest, from which an outdated directory can continue, and returns [ErrOutdatedDirectory].
 func (r Replacement) reportConflict(name string, latest revocation.Evidence) error {
+	if identity.ListJoins(latest.Certificate) != nil {
+		return newJoinConflict(name, latest.Incarnation)
+	}
 	file := r.getRecordPath(name, latestCertificateFileName)
 	return errors.Join(
 		fmt.Errorf("%w: %s has incarnation %d; use that copy, or, to replace that incarnation from this one, move %s to %s and use a new --id",
 			ErrOutdatedDirectory, name, latest.Incarnation, file, provision.GetTLSFiles(r.Files.Directory, name).CertificateFile),
 		atomicfile.Write(file, identity.EncodeCertificate(latest.Certificate)))
+}
+
+func newJoinConflict(name string, incarnation placement.Incarnation) error {
+	return fmt.Errorf("%w: a machine has joined as incarnation %d of %s; to replace that one too, use a new --id",
+		client.ErrConflict, incarnation, name)
 }

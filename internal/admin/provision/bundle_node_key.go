@@ -39,28 +39,30 @@ func updateNodeKey(root, bundle, name string, contents map[string][]byte) (isRep
 	if bytes.Equal(installedCertificate.RawSubjectPublicKeyInfo, offeredCertificate.RawSubjectPublicKeyInfo) {
 		return false, nil
 	}
-	if err := retireBundleNodeKey(root, bundle, name); err != nil {
+	if _, err := retireBundleNodeKey(root, bundle, name); err != nil {
 		return false, err
 	}
 	return true, atomicfile.Write(installedFile, offered)
 }
 
 // retireBundleNodeKey copies the node key of name from bundle to the retired keys, unless the cluster directory has it.
-func retireBundleNodeKey(root, bundle, name string) error {
+// retiredFile is empty if it has made no copy.
+func retireBundleNodeKey(root, bundle, name string) (retiredFile string, err error) {
 	key, err := os.ReadFile(GetNodeKeyFile(bundle, name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return "", nil
 	}
 	directory := filepath.Join(root, retiredKeyDirectory)
 	if err := errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
-		return err
+		return "", err
 	}
 	if hasContent(GetNodeKeyFile(root, name), key) || hasRetiredKey(root, name+".", key) {
-		return nil
+		return "", nil
 	}
 	for number := 1; ; number++ {
-		if err := atomicfile.Create(filepath.Join(directory, fmt.Sprintf("%s.bundle-%d.nodekey", name, number)), key); !errors.Is(err, fs.ErrExist) {
-			return err
+		retiredFile = filepath.Join(directory, fmt.Sprintf("%s.bundle-%d.nodekey", name, number))
+		if err := atomicfile.Create(retiredFile, key); !errors.Is(err, fs.ErrExist) {
+			return retiredFile, err
 		}
 	}
 }

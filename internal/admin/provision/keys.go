@@ -33,6 +33,18 @@ func (g *generator) issueCertificate(peer identity.Peer, name string) error {
 	return g.saveCredentials(name, credentials)
 }
 
+func (g *generator) issueRenewableCertificate(peer identity.Peer) error {
+	authority, err := g.getAuthority()
+	if err != nil {
+		return err
+	}
+	credentials, err := authority.IssueRenewable(peer)
+	if err != nil {
+		return err
+	}
+	return g.saveCredentials(peer.Name, credentials)
+}
+
 // saveCredentials writes the certificate last, so its presence marks complete credentials.
 func (g *generator) saveCredentials(name string, credentials *identity.Credentials) error {
 	files := GetTLSFiles(g.Directory, name)
@@ -49,9 +61,9 @@ func (g *generator) createKeys(process Process) error {
 		}
 		return g.saveNodeIdentity(process.Name, credentials)
 	case KindGateway:
-		return g.issueCertificate(newClientPeer(process.Name), process.Name)
+		return g.issueRenewableCertificate(newClientPeer(process.Name))
 	case KindMonitor:
-		return g.issueCertificate(identity.Peer{Role: identity.RoleMonitor, Name: process.Name}, process.Name)
+		return g.issueRenewableCertificate(identity.Peer{Role: identity.RoleMonitor, Name: process.Name})
 	case KindCollector:
 		return g.issueCertificate(identity.Peer{Role: identity.RoleCollector, Name: process.Name}, process.Name)
 	default:
@@ -59,9 +71,16 @@ func (g *generator) createKeys(process Process) error {
 	}
 }
 
-// saveNodeIdentity keeps the node key of an interrupted call.
+// ensureNodeKey keeps the node key of an interrupted call.
+func ensureNodeKey(root, name string) error {
+	if _, err := identity.CreateNodeKey(GetNodeKeyFile(root, name)); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}
+
 func (g *generator) saveNodeIdentity(name string, credentials *identity.Credentials) error {
-	if _, err := identity.CreateNodeKey(GetNodeKeyFile(g.Directory, name)); err != nil && !errors.Is(err, os.ErrExist) {
+	if err := ensureNodeKey(g.Directory, name); err != nil {
 		return err
 	}
 	return g.saveCredentials(name, credentials)

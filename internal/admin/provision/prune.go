@@ -50,7 +50,7 @@ func pruneBundles(root string, isObsolete obsolescenceCheck) (changedHosts []str
 		var keptUnits, keptFiles, obsoleteFiles []string
 		for _, unit := range readUnitList(bundle) {
 			if process := parseUnitName(unit); isObsolete(process.Name, entry.Name()) {
-				if retireErr := retireBundleNodeKey(root, bundle, process.Name); retireErr != nil {
+				if _, retireErr := retireBundleNodeKey(root, bundle, process.Name); retireErr != nil {
 					return changedHosts, errors.Join(err, retireErr)
 				}
 				obsoleteFiles = append(obsoleteFiles, process.listFiles()...)

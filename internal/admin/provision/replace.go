@@ -39,17 +39,22 @@ func IssueNextIncarnation(options Options, name string) (*identity.Credentials, 
 // SaveIncarnation gives the node name a new node key and credentials, which are from
 // [IssueNextIncarnation]. It leaves the bundles unchanged, and may be repeated after an interruption.
 func SaveIncarnation(options Options, name string, credentials *identity.Credentials) error {
-	g := newGenerator(options)
-	retiredFile := g.getPath(retiredKeyDirectory, fmt.Sprintf("%s.incarnation-%d.nodekey", name, credentials.GetPeer().Incarnation-1))
-	if err := os.MkdirAll(filepath.Dir(retiredFile), 0o700); err != nil {
+	if err := retireNodeKey(options.Directory, name, credentials.GetPeer().Incarnation-1); err != nil {
 		return err
 	}
-	if !hasFile(retiredFile) {
-		if err := os.Rename(GetNodeKeyFile(g.Directory, name), retiredFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	return newGenerator(options).saveNodeIdentity(name, credentials)
+}
+
+// retireNodeKey moves the node key of incarnation to the retired keys, unless an interrupted call has.
+func retireNodeKey(root, name string, incarnation placement.Incarnation) error {
+	retiredFile := filepath.Join(root, retiredKeyDirectory, fmt.Sprintf("%s.incarnation-%d.nodekey", name, incarnation))
+	if err := os.MkdirAll(filepath.Dir(retiredFile), 0o700); err != nil || hasFile(retiredFile) {
+		return err
 	}
-	return g.saveNodeIdentity(name, credentials)
+	if err := os.Rename(GetNodeKeyFile(root, name), retiredFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // WriteNodeBundle puts the files of node into the bundle of its host in clusterMap,

@@ -18,7 +18,7 @@ const configRoot = ".."
 // The operator's changes of all other keys stay.
 var inventoryKeys = []string{
 	"listen_address", "advertised_address", "map_service_addresses", "collector_addresses", "gateway_urls",
-	"repair_delay", "repair_bytes_per_second", "item_format",
+	"repair_delay", "repair_bytes_per_second", "item_format", "node_template",
 }
 
 // SaveConfig creates file, or updates the keys in it that follow the inventory.
@@ -106,6 +106,10 @@ func (o Options) newCollectorConfig(collector Process) config.Collector {
 	client, state := o.newServerClientConfig(collector), o.getStateDirectory(collector)
 	return config.Collector{
 		ListenAddress: getListenAddress(collector.Address), DataDirectory: state, Partition: collector.partition,
+		NodeTemplate: config.NodeTemplate{
+			StateDirectory: o.Inventory.StateDirectory, RepairDelay: o.Inventory.RepairDelay,
+			RepairBytesPerSecond: o.Inventory.RepairBytesPerSecond,
+		},
 		Client: config.Client{
 			MapFile: client.MapFile, RevocationFile: filepath.Join(state, "revocations.pem"),
 			SourceAddress: client.SourceAddress, PartitionFile: client.PartitionFile, TLS: client.TLS,
@@ -118,5 +122,6 @@ func (o Options) newMapServerConfig(server Process) config.MapServer {
 	return config.MapServer{
 		ListenAddress: getListenAddress(server.Address), AdvertisedAddress: string(server.Address),
 		DataDirectory: o.getStateDirectory(server), TLS: GetTLSFiles(configRoot, server.Name),
+		CollectorAddresses: o.Inventory.ListCollectorAddresses(),
 	}
 }

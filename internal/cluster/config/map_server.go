@@ -9,7 +9,9 @@ type MapServer struct {
 	// it is ListenAddress.
 	AdvertisedAddress string `toml:"advertised_address,omitempty"`
 	DataDirectory     string `toml:"data_directory"`
-	TLS               TLS    `toml:"tls"`
+	// CollectorAddresses holds the host:port of each collector, which renews the server's certificate.
+	CollectorAddresses []string `toml:"collector_addresses,omitempty"`
+	TLS                TLS      `toml:"tls"`
 }
 
 type mapServerDocument struct {
@@ -30,6 +32,7 @@ func (m *MapServer) resolveFields(directory string) error {
 	err := errors.Join(
 		validateAddress("listen_address", m.ListenAddress),
 		resolvePath(directory, "data_directory", &m.DataDirectory),
+		validateAddresses("collector_addresses", m.CollectorAddresses),
 		m.TLS.resolveFields(directory, "tls."),
 	)
 	if m.AdvertisedAddress != "" {

@@ -88,7 +88,7 @@ func (l *List) HandleRequest(request *Request) *Reply {
 	}
 	reply := new(Reply)
 	for node, known := range *l.entries.Load() {
-		if known.incarnation > floors[node] && len(reply.Certificates) < maxCertificateCount {
+		if !known.isStale && known.incarnation > floors[node] && len(reply.Certificates) < maxCertificateCount {
 			reply.Certificates = append(reply.Certificates, known.certificate.Raw)
 		}
 	}
@@ -99,7 +99,9 @@ func (l *List) HandleRequest(request *Request) *Reply {
 func (l *List) PullFromNode(ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority) error {
 	request := new(Request)
 	for replaced, known := range *l.entries.Load() {
-		request.Floors = append(request.Floors, Floor{Node: replaced, Incarnation: known.incarnation})
+		if !known.isStale {
+			request.Floors = append(request.Floors, Floor{Node: replaced, Incarnation: known.incarnation})
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, PullInterval)
 	defer cancel()

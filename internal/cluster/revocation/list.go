@@ -2,8 +2,8 @@
 // knowledge among nodes and clients.
 //
 // The evidence that an incarnation is revoked is the certificate of a higher
-// incarnation of the same node. Only the authority can sign one, so evidence is
-// accepted from any peer, and no peer can revoke a node that was not replaced.
+// incarnation of the same node. Only the authority, or a provisioner together with a collector, can sign one,
+// so evidence is accepted from any peer, and no peer can revoke a node that was not replaced.
 //
 // The key of any other peer is revoked by an operator's signed
 // [Order], which servers keep in a [Denylist].
@@ -37,6 +37,13 @@ type Options struct {
 type entry struct {
 	incarnation placement.Incarnation
 	certificate *x509.Certificate
+	// isStale is true once the authority of certificate is retired. The entry still revokes, but convinces
+	// no peer, and yields to a certificate of its incarnation under a trusted authority.
+	isStale bool
+}
+
+func (e entry) isSupersededBy(incarnation placement.Incarnation) bool {
+	return incarnation > max(e.incarnation, 1) || e.isStale && incarnation == e.incarnation
 }
 
 // List holds the highest known incarnation of each replaced node. It is safe for
@@ -48,6 +55,8 @@ type List struct {
 	mutex   sync.Mutex
 	// isUnsaved is true while the file lacks an entry.
 	isUnsaved bool
+	// checkedAuthorities are those under which each entry is valid or stale.
+	checkedAuthorities *x509.CertPool
 }
 
 // NewList returns an empty list. Call [List.LoadFile] next.
@@ -112,7 +121,23 @@ func (l *List) AddCertificates(certificates ...[]byte) error {
 	return nil
 }
 
+func (l *List) markStaleEntriesLocked() {
+	authorities := l.options.Credentials.GetAuthorities()
+	if authorities.Equal(l.checkedAuthorities) {
+		return
+	}
+	entries := maps.Clone(*l.entries.Load())
+	for node, known := range entries {
+		_, err := identity.VerifyIssuer(authorities, known.certificate)
+		known.isStale = err != nil
+		entries[node] = known
+	}
+	l.entries.Store(&entries)
+	l.checkedAuthorities = authorities
+}
+
 func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
+	l.markStaleEntriesLocked()
 	entries := *l.entries.Load()
 	added := map[identity.Peer]*x509.Certificate{}
 	for _, encoded := range certificates {
@@ -120,9 +145,10 @@ func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
 		if err != nil {
 			continue
 		}
+		certificate = identity.GetOriginalCertificate(certificate)
 		// A peer that is not a node has incarnation 0.
 		peer, err := identity.ParsePeer(certificate)
-		if err != nil || peer.Incarnation <= max(entries[peer.Node].incarnation, 1) {
+		if err != nil || !entries[peer.Node].isSupersededBy(peer.Incarnation) {
 			continue
 		}
 		if _, err := identity.VerifyIssuer(l.options.Credentials.GetAuthorities(), certificate); err != nil {
@@ -131,7 +157,7 @@ func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
 		if len(added) == 0 {
 			entries = maps.Clone(entries)
 		}
-		entries[peer.Node], added[peer] = entry{peer.Incarnation, certificate}, certificate
+		entries[peer.Node], added[peer] = entry{incarnation: peer.Incarnation, certificate: certificate}, certificate
 	}
 	l.entries.Store(&entries)
 	for peer, certificate := range added {

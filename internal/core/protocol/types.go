@@ -97,6 +97,8 @@ const (
 	TypeRetirementConfirm Type = 202
 	TypeRetirementHolders Type = 203
 
+	TypeAbsences Type = 220
+
 	TypeSignedSet Type = 230
 )
 

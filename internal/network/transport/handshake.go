@@ -53,7 +53,7 @@ func newTLSConfig(credentials *identity.Snapshot) *tls.Config {
 
 func newServerTLSConfig(credentials *identity.Snapshot) *tls.Config {
 	config := newTLSConfig(credentials)
-	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, credentials.Authorities
+	config.ClientAuth, config.VerifyConnection = tls.RequireAnyClientCert, credentials.VerifyClient
 	return config
 }
 

@@ -83,11 +83,20 @@ func (a *Authority) Issue(peer Peer) (*Credentials, error) {
 // IssueWithLifetime generates a key and a certificate that names peer and expires
 // after lifetime. Only a node's or map server's certificate is valid for a TLS server.
 func (a *Authority) IssueWithLifetime(peer Peer, lifetime time.Duration) (*Credentials, error) {
+	return a.issueCredentials(peer, getCommonName(peer.Role), lifetime)
+}
+
+// IssueRenewable is [Authority.Issue] for a gateway or monitor, which then renews its certificate like other servers.
+func (a *Authority) IssueRenewable(peer Peer) (*Credentials, error) {
+	return a.issueCredentials(peer, serverCommonName, DefaultLifetime)
+}
+
+func (a *Authority) issueCredentials(peer Peer, commonName string, lifetime time.Duration) (*Credentials, error) {
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := a.certifyPeer(peer, publicKey, lifetime)
+	certificate, err := a.certifyPeer(peer, commonName, publicKey, lifetime)
 	if err != nil {
 		return nil, err
 	}
@@ -114,16 +123,38 @@ func (a *Authority) RenewCertificate(authorityFile, certificateFile string, life
 	if err := verifyChain(authorities, previous); err != nil {
 		return nil, fmt.Errorf("verify certificate %s with authority %s: %w", certificateFile, authorityFile, err)
 	}
+	// A collector chooses all fields of a countersigned certificate but its identity and key.
+	if proof, _ := parseCountersignature(previous); proof != nil { // verifyChain has parsed it.
+		return a.renewCountersigned(certificateFile, previous, lifetime)
+	}
 	if previous.IsCA {
 		return nil, fmt.Errorf("certificate %s is an authority, which cannot be renewed", certificateFile)
 	}
-	lifetime = cmp.Or(lifetime, previous.NotAfter.Sub(previous.NotBefore)-maxClockSkew)
+	lifetime = cmp.Or(lifetime, GetLifetime(previous))
 	if err := a.validateLifetime(lifetime); err != nil {
 		return nil, err
 	}
 	template := newTemplate(previous.Subject.CommonName, lifetime)
 	template.URIs, template.DNSNames, template.IPAddresses, template.ExtKeyUsage = previous.URIs, previous.DNSNames, previous.IPAddresses, previous.ExtKeyUsage
 	certificate, err := a.signCertificate(template, previous.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	return certificate, atomicfile.Replace(certificateFile, EncodeCertificate(certificate))
+}
+
+func (a *Authority) renewCountersigned(
+	certificateFile string, previous *x509.Certificate, lifetime time.Duration,
+) (*x509.Certificate, error) {
+	peer, err := ParsePeer(previous)
+	if err != nil {
+		return nil, err
+	}
+	commonName := serverCommonName
+	if isListener(peer.Role) {
+		commonName = getCommonName(peer.Role)
+	}
+	certificate, err := a.certifyPeer(peer, commonName, previous.PublicKey, cmp.Or(lifetime, GetLifetime(previous)))
 	if err != nil {
 		return nil, err
 	}
@@ -138,18 +169,30 @@ func (a *Authority) validateLifetime(lifetime time.Duration) error {
 	return nil
 }
 
-func (a *Authority) certifyPeer(peer Peer, publicKey crypto.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
+func (a *Authority) certifyPeer(
+	peer Peer, commonName string, publicKey crypto.PublicKey, lifetime time.Duration,
+) (*x509.Certificate, error) {
 	if err := errors.Join(peer.validateFields(), a.validateLifetime(lifetime)); err != nil {
 		return nil, err
 	}
-	// The common name has a space, so no HTTPS client can match it to a host name.
-	template := newTemplate("sharevault "+peer.Role.String(), lifetime)
-	template.URIs = []*url.URL{peer.formatURI()}
-	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	if peer.Role == RoleNode || peer.Role == RoleMapServer || peer.Role == RoleCollector {
-		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	}
+	template := newTemplate(commonName, lifetime)
+	template.URIs, template.ExtKeyUsage = []*url.URL{peer.formatURI()}, listKeyUsages(peer.Role)
 	return a.signCertificate(template, publicKey)
+}
+
+// getCommonName returns a name with a space, so no HTTPS client can match it to a host name.
+func getCommonName(role Role) string { return "sharevault " + role.String() }
+
+// isListener reports whether the holders of role accept connections with their certificates.
+func isListener(role Role) bool {
+	return role == RoleNode || role == RoleMapServer || role == RoleCollector
+}
+
+func listKeyUsages(role Role) []x509.ExtKeyUsage {
+	if isListener(role) {
+		return []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}
+	}
+	return []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 }
 
 // IssueHTTPS generates an ECDSA P-256 key and a server certificate for hosts,

@@ -40,7 +40,7 @@ func (s *Snapshot) SignMessage(message []byte) []byte { return ed25519.Sign(s.ke
 // VerifyPeer returns the identity in certificate if a trusted authority signed
 // it, it is within its validity period, and it permits usage.
 func (s *Snapshot) VerifyPeer(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Peer, error) {
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: s.Authorities, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+	if err := VerifyCertificate(s.Authorities, certificate, usage, time.Time{}); err != nil {
 		return Peer{}, err
 	}
 	return ParsePeer(certificate)
@@ -78,8 +78,7 @@ func checkEncoding(certificate *x509.Certificate) error {
 
 // verifyChain ignores the usages and the expiry of certificate.
 func verifyChain(authorities *x509.CertPool, certificate *x509.Certificate) error {
-	_, err := certificate.Verify(x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}, CurrentTime: certificate.NotAfter})
-	return err
+	return VerifyCertificate(authorities, certificate, x509.ExtKeyUsageAny, certificate.NotAfter)
 }
 
 // Credentials holds the current [Snapshot] of one peer. It is safe for concurrent use.
@@ -95,18 +94,22 @@ type Credentials struct {
 
 type credentialFiles struct{ authorityFile, certificateFile, keyFile string }
 
-// fileStamps holds the status of the authority file and the certificate file. An
+// fileStamps holds the status of the authority file, the certificate file and its renewal. An
 // element is nil if its file is unreadable.
-type fileStamps [2]os.FileInfo
+type fileStamps [3]os.FileInfo
 
 func (f credentialFiles) getStamps() (stamps fileStamps) {
 	stamps[0], _ = os.Stat(f.authorityFile)
 	stamps[1], _ = os.Stat(f.certificateFile)
+	stamps[2], _ = os.Stat(f.certificateFile + RenewedSuffix)
 	return stamps
 }
 
 func (s fileStamps) isEqual(other fileStamps) bool {
 	for index, stamp := range s {
+		if stamp == nil && other[index] == nil {
+			continue
+		}
 		if !os.SameFile(stamp, other[index]) || !stamp.ModTime().Equal(other[index].ModTime()) || stamp.Size() != other[index].Size() {
 			return false
 		}
@@ -123,10 +126,11 @@ func (f credentialFiles) loadSnapshot() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	if time.Now().After(certificate.NotAfter) {
+	pool := newCertificatePool(authorities)
+	if certificate = selectCertificate(pool, f.certificateFile, certificate); time.Now().After(certificate.NotAfter) {
 		return nil, fmt.Errorf("%w: %s was valid until %s", ErrExpired, f.certificateFile, certificate.NotAfter.Format(time.RFC3339))
 	}
-	snapshot := &Snapshot{Certificate: certificate, Authorities: newCertificatePool(authorities), AuthorityCertificates: authorities}
+	snapshot := &Snapshot{Certificate: certificate, Authorities: pool, AuthorityCertificates: authorities}
 	if snapshot.Peer, err = snapshot.VerifyPeer(certificate, x509.ExtKeyUsageClientAuth); err != nil {
 		return nil, fmt.Errorf("verify certificate %s with authority %s: %w", f.certificateFile, f.authorityFile, err)
 	}

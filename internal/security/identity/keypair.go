@@ -2,10 +2,13 @@ package identity
 
 import (
 	"crypto"
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 )
@@ -44,11 +47,38 @@ func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
 }
 
 func encodeKeyPair(certificate *x509.Certificate, key crypto.Signer) (certificatePEM, keyPEM []byte, err error) {
+	keyPEM, err = encodeKey(key)
+	return EncodeCertificate(certificate), keyPEM, err
+}
+
+func encodeKey(key crypto.Signer) ([]byte, error) {
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), err
+}
+
+// EnsureCertificateKey generates the private key of a peer in file unless that exists, and returns it.
+func EnsureCertificateKey(file string) (ed25519.PrivateKey, error) {
+	_, generated, err := ed25519.GenerateKey(nil)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return EncodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), nil
+	content, err := encodeKey(generated)
+	if err != nil {
+		return nil, err
+	}
+	if err := atomicfile.Create(file, content); err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	if content, err = os.ReadFile(file); err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(content); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // The type assertion fails after an error.
+		if key, isEd25519 := parsed.(ed25519.PrivateKey); isEd25519 {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s holds no Ed25519 private key in PEM form", file)
 }
 
 func saveKeyPair(certificateFile, keyFile string, certificate *x509.Certificate, key crypto.Signer) error {

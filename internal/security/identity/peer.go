@@ -1,7 +1,8 @@
 // Package identity issues and loads the certificates and keys of a cluster.
 //
 // One authority signs an Ed25519 certificate for each node, client and
-// operator. The certificate names its holder in a URI subject alternative name.
+// operator. The certificate names its holder in a URI subject alternative name. A collector countersigns
+// those of joined nodes, and the renewals of servers.
 package identity
 
 import (
@@ -26,13 +27,16 @@ const (
 	RoleMonitor
 	// RoleMapServer runs the map service, and may send nothing to a node.
 	RoleMapServer
-	// RoleCollector receives message logs, and may fetch only the map and revocations from a node.
+	// RoleCollector receives message logs, and countersigns joins and renewals. It may fetch only the map,
+	// revocations and absences from a node.
 	RoleCollector
+	// RoleProvisioner signs a [JoinOrder] within its [JoinRights]. It may fetch the same as a collector.
+	RoleProvisioner
 )
 
 var roleNames = map[Role]string{
 	RoleNode: "node", RoleClient: "client", RoleOperator: "operator", RoleMapServer: "map-server", RoleMonitor: "monitor",
-	RoleCollector: "collector",
+	RoleCollector: "collector", RoleProvisioner: "provisioner",
 }
 
 func (r Role) String() string {
@@ -52,6 +56,8 @@ type Peer struct {
 	Incarnation placement.Incarnation
 	// Rights is zero unless Role is RoleClient.
 	Rights access.Rights
+	// JoinRights is zero unless Role is RoleProvisioner.
+	JoinRights JoinRights
 }
 
 // GetPermissions returns the operations that p may perform on path. Only an
@@ -69,7 +75,7 @@ func (p *Peer) GetPermissions(path string) access.Permission {
 
 // IsSameHolder reports whether p and other differ in nothing but their rights.
 func (p Peer) IsSameHolder(other Peer) bool {
-	other.Rights = p.Rights
+	other.Rights, other.JoinRights = p.Rights, p.JoinRights
 	return p == other
 }
 
@@ -96,6 +102,11 @@ func (p Peer) validateFields() error {
 		return fmt.Errorf("peer with role %s has a node identifier or an incarnation", p.Role)
 	case p.Role != RoleClient && !p.Rights.IsZero():
 		return fmt.Errorf("peer with role %s has rights, which only a client has", p.Role)
+	case p.Role != RoleProvisioner && p.JoinRights != JoinRights{}:
+		return fmt.Errorf("peer with role %s has join rights, which only a provisioner has", p.Role)
+	case p.Role == RoleProvisioner && (p.JoinRights.groups == "" || p.JoinRights.DailyLimit == 0):
+		return fmt.Errorf("provisioner has the groups [%s] and a daily limit of %d, expected a group and at least 1",
+			p.JoinRights.groups, p.JoinRights.DailyLimit)
 	case p.Node.Member >= placement.GroupSize:
 		return fmt.Errorf("peer has member index %d, expected less than %d", p.Node.Member, placement.GroupSize)
 	case p.Role == RoleNode && p.Incarnation == 0:
@@ -114,6 +125,10 @@ func (p Peer) formatURI() *url.URL {
 	if !p.Rights.IsZero() {
 		query.Set("rights", p.Rights.String())
 	}
+	if p.Role == RoleProvisioner {
+		query.Set("groups", p.JoinRights.groups)
+		query.Set("daily_limit", strconv.FormatUint(uint64(p.JoinRights.DailyLimit), 10))
+	}
 	return &url.URL{Scheme: uriScheme, Host: uriFormatVersion, Path: "/" + p.Role.String(), RawQuery: query.Encode()}
 }
 
@@ -129,6 +144,7 @@ func parseURI(uri *url.URL) (Peer, error) {
 		Name:        query.Get("name"),
 		Node:        placement.NodeID{Group: placement.GroupID(parseNumber("group")), Member: placement.MemberIndex(parseNumber("member"))},
 		Incarnation: placement.Incarnation(parseNumber("incarnation")),
+		JoinRights:  JoinRights{groups: query.Get("groups"), DailyLimit: uint32(parseNumber("daily_limit"))},
 	}
 	peer.Rights, _ = access.ParseRights(query.Get("rights"))
 	for role, name := range roleNames {

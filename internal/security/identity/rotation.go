@@ -37,13 +37,13 @@ func AddAuthority(authorityFile, keyFile string) error {
 	if err := atomicfile.Create(keyFile, keyPEM); err != nil {
 		return fmt.Errorf("create the authority key: %w", err)
 	}
-	return atomicfile.Replace(authorityFile, encodeCertificates(slices.Concat([]*x509.Certificate{added.certificate}, trusted)))
+	return atomicfile.Replace(authorityFile, EncodeCertificates(slices.Concat([]*x509.Certificate{added.certificate}, trusted)))
 }
 
 // HasSuccessorAuthority reports whether a rotation has added the issuer of the certificate. The holder then
 // reaches nodes that have retired an earlier authority, and with it everything that was signed under it.
 func (s *Snapshot) HasSuccessorAuthority() bool {
-	return s.Certificate.Issuer.CommonName == successorAuthorityName
+	return GetOriginalCertificate(s.Certificate).Issuer.CommonName == successorAuthorityName
 }
 
 // RetireAuthorities moves all but the first certificate of authorityFile to the
@@ -57,7 +57,7 @@ func RetireAuthorities(authorityFile string) error {
 	if err != nil {
 		return err
 	}
-	content := encodeCertificates(slices.Concat(trusted[1:], retired))
+	content := EncodeCertificates(slices.Concat(trusted[1:], retired))
 	if err := atomicfile.WriteWithAttributes(authorityFile+RetiredSuffix, authorityFile, content); err != nil {
 		return err
 	}
@@ -95,7 +95,8 @@ func LoadCertificates(file string) (certificates []*x509.Certificate, err error)
 	return certificates, nil
 }
 
-func encodeCertificates(certificates []*x509.Certificate) (content []byte) {
+// EncodeCertificates returns the content of an authority file.
+func EncodeCertificates(certificates []*x509.Certificate) (content []byte) {
 	if len(certificates) > 1 {
 		content = fmt.Appendf(nil, countLineFormat, len(certificates))
 	}

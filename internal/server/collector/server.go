@@ -1,5 +1,5 @@
 // Package collector receives the message logs of a cluster, audits them continuously and prunes them.
-// No read or write of a secret depends on it.
+// It also serves joins and renewals. No read or write of a secret depends on it.
 package collector
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -36,6 +37,8 @@ const (
 	// minConnectionCount is the number of nodes that a collector stays connected to.
 	minConnectionCount = 3
 	headerTimeout      = 10 * time.Second
+	// maxHeaderSize bounds the memory for a joining machine, which has no certificate.
+	maxHeaderSize = 8 << 10
 	// connectionTimeout bounds one request, and the time between two.
 	connectionTimeout = 2 * time.Minute
 	auditStopTimeout  = 30 * time.Second
@@ -46,6 +49,7 @@ type server struct {
 	denylist    *revocation.Denylist
 	storage     *storage
 	reads       *readKeeper
+	enrollment  *enrollment.Service
 	logger      *slog.Logger
 	directoryID string
 	// collectorCount is [logship.AppendReply.CollectorCount].
@@ -87,6 +91,9 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	s.denylist, err = revocation.OpenDenylist(s.credentials, denylistFile)
 	if err != nil {
 		return err
+	}
+	s.enrollment = &enrollment.Service{
+		Map: clusterMap, Pool: pool, Denylist: s.denylist, NodeTemplate: settings.NodeTemplate, Logger: logger,
 	}
 	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) { s.pullRevokedKeys(ctx, pool) })
 	s.auditedMap.Store(clusterMap.Get())
@@ -157,15 +164,13 @@ func lockDirectory(directory string) (*os.File, error) {
 
 func (s *server) serveRequests(ctx context.Context, listener net.Listener) error {
 	httpServer := &http.Server{
-		Handler: s.newHandler(), ReadHeaderTimeout: headerTimeout, ReadTimeout: connectionTimeout,
+		Handler: s.enrollment.WrapHandler(s.newHandler()), MaxHeaderBytes: maxHeaderSize,
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: connectionTimeout,
 		WriteTimeout: connectionTimeout, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-	}
-	getConfig := func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		return s.credentials.GetSnapshot().NewTLSConfig(), nil
 	}
 	result := make(chan error, 1)
 	go func() {
-		result <- httpServer.Serve(tls.NewListener(listener, &tls.Config{GetConfigForClient: getConfig}))
+		result <- httpServer.Serve(tls.NewListener(listener, enrollment.NewTLSConfig(s.credentials)))
 	}()
 	select {
 	case err := <-result:

@@ -48,7 +48,10 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	if messageType == protocol.TypeRevocationOrders {
 		return true // Whoever calls a collector needs them. Only an operator may deliver one.
 	}
-	if peer.Role == identity.RoleCollector {
+	if messageType == protocol.TypeAbsences {
+		return peer.Role != identity.RoleNode && peer.Role != identity.RoleClient
+	}
+	if peer.Role == identity.RoleCollector || peer.Role == identity.RoleProvisioner {
 		return false
 	}
 	if peer.Role == identity.RoleMonitor {

@@ -48,6 +48,8 @@ func (n *node) startCredentialTasks() error {
 		return context.Cause(n.ctx)
 	}
 	n.pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) {
+		// After a rotation of the authority, only this node has evidence of its incarnation that peers can verify.
+		n.recordReplacement(n.pool.GetCredentials().GetSnapshot().Certificate)
 		n.logFailure("pull revocations", n.revocations.PullFromConnectedNode(ctx, n.pool))
 		if donors := n.pool.ListConnectedNodes(); len(donors) > 0 {
 			n.pullRevokedKeys(ctx, donors[rand.N(len(donors))], transport.PriorityClient)

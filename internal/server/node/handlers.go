@@ -153,6 +153,8 @@ func (n *node) handleRequest(request *transport.Request) {
 			}
 			return n.revocations.HandleRequest(message), nil
 		})
+	case protocol.TypeAbsences:
+		request.Reply(codec.Encode(n.observeAbsences()))
 	case protocol.TypeRevocationOrders:
 		serveTask(n, request, func(_ context.Context, message *revocation.OrderRequest) (codec.Message, error) {
 			if request.Peer.Role == identity.RoleClient && !n.replica.IsReady() {

@@ -16,6 +16,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/base/background"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/cluster/epochs"
 	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
@@ -73,6 +74,7 @@ type node struct {
 	revocations *revocation.List
 	// denylist and listing are nil in a [Member].
 	denylist *revocation.Denylist
+	absences enrollment.AbsenceTracker
 	// retirements and dueWrites are nil in a [Member].
 	retirements *retirement.Observer
 	dueWrites   *retirement.Tracker
@@ -249,6 +251,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	n.startSyncProbe(settings.DataDirectory, options.FS == nil)
 	close(n.started)
 	n.orderFollower.SetPool(n.pool)
+	n.pool.StartPeriodicTask(enrollment.ObservationInterval, func(context.Context) { n.observeAbsences() })
 	logger.Info("node started", "node", self, "address", n.server.GetAddress())
 
 	defer n.startRetirementLoops()()

@@ -14,6 +14,7 @@ import (
 
 func TestGatewayIsNotReadyWithAnExpiredCertificate(t *testing.T) {
 	d := startServingDeployment(t)
+	require.NoError(t, d.getHandle("collector-0").Kill()) // It would renew the certificate.
 	authorityFile := filepath.Join(d.directory, provision.AuthorityFile)
 	authority, err := identity.LoadAuthority(authorityFile, filepath.Join(d.directory, "keys", "ca.key"))
 	require.NoError(t, err)

@@ -1,0 +1,138 @@
+package enrollment
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
+	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
+)
+
+const (
+	// A server renews between these parts of its certificate's lifetime. The alert comes in the last third.
+	minRenewalFraction = 0.4
+	maxRenewalFraction = 0.65
+	// renewalCheckInterval is the period at which a server compares its certificate with the clock.
+	renewalCheckInterval = 2 * time.Second
+	// After a failure, a server waits for a retryDivisor-th of the lifetime, and at most maxRetryDelay.
+	retryDivisor  = 100
+	maxRetryDelay = 10 * time.Minute
+)
+
+// GetRenewalTime returns the time at which the holder of certificate renews it. It depends on the signature, so
+// certificates that were issued together are renewed apart, and a restart does not change it.
+func GetRenewalTime(certificate *x509.Certificate) time.Time {
+	digest := sha256.Sum256(certificate.Signature)
+	position := float64(binary.BigEndian.Uint32(digest[:])) / math.MaxUint32
+	fraction := minRenewalFraction + position*(maxRenewalFraction-minRenewalFraction)
+	return certificate.NotAfter.Add(-time.Duration((1 - fraction) * float64(identity.GetLifetime(certificate))))
+}
+
+// RunRenewals keeps the certificate of a server valid until ctx ends. The server adopts each renewal from its file.
+func RunRenewals(ctx context.Context, files config.TLS, collectorAddresses []string, logger *slog.Logger) {
+	credentials, err := files.LoadCredentials()
+	if err != nil || len(collectorAddresses) == 0 {
+		return // The server reports the error of its own load.
+	}
+	for delay := time.Duration(0); timing.SleepFor(ctx, delay) == nil; {
+		_ = credentials.ReloadFiles() // The server reports this error too.
+		current := credentials.GetSnapshot()
+		delay = renewalCheckInterval
+		if time.Now().Before(GetRenewalTime(current.Certificate)) || !identity.IsRenewable(current.Certificate) {
+			continue
+		}
+		if renewed, err := RenewCertificate(ctx, current, files.CertificateFile, collectorAddresses); err == nil {
+			logger.Info("certificate renewed", "expires_at", renewed.NotAfter)
+		} else if ctx.Err() == nil {
+			logger.Warn("certificate was not renewed", "expires_at", current.Certificate.NotAfter, "error", err)
+		}
+		// The delay also follows a success, because a collector with a slow clock issues a certificate that is due.
+		delay = max(delay, min(identity.GetLifetime(current.Certificate)/retryDivisor, maxRetryDelay))
+	}
+}
+
+// RenewCertificate obtains a renewal of the certificate of current, and saves it beside certificateFile.
+func RenewCertificate(
+	ctx context.Context, current *identity.Snapshot, certificateFile string, collectorAddresses []string,
+) (*x509.Certificate, error) {
+	renewed, _, err := requestCertificate(ctx, current, current.Peer, collectorAddresses, renewalPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	// The file may hold the only valid certificate.
+	if !identity.GetOriginalCertificate(renewed).Equal(identity.GetOriginalCertificate(current.Certificate)) ||
+		!identity.IsInValidityPeriod(renewed) || !renewed.NotAfter.After(current.Certificate.NotAfter) {
+		return nil, errors.New("the collector's certificate does not extend the current one; compare the clocks")
+	}
+	file := certificateFile + identity.RenewedSuffix
+	return renewed, atomicfile.WriteWithAttributes(file, certificateFile, identity.EncodeCertificate(renewed))
+}
+
+// renewCertificate refuses a certificate that has expired, or whose identity is revoked, replaced or removed.
+func (s *Service) renewCertificate(
+	ctx context.Context, caller *x509.Certificate, _ []byte,
+) (identity.Peer, *reply, error) {
+	collector := s.Pool.GetCredentials().GetSnapshot()
+	peer, err := collector.VerifyPeer(caller, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return identity.Peer{}, nil, fmt.Errorf("%w: %w", ErrDenied, err)
+	}
+	if !identity.IsRenewable(caller) {
+		return peer, nil, fmt.Errorf("%w: only the authority renews the certificate of %v", ErrDenied, peer)
+	}
+	// The check of a node calls every node.
+	if _, isActive := s.activeKeys.LoadOrStore(revocation.GetPublicKey(caller), true); isActive {
+		return identity.Peer{}, nil, fmt.Errorf("%w: another renewal of %v is in progress", ErrUnavailable, peer)
+	}
+	defer s.activeKeys.Delete(revocation.GetPublicKey(caller))
+	// What a gateway signs depends on the authorities of both certificates, and must end with just one.
+	issuerID := identity.GetOriginalCertificate(collector.Certificate).AuthorityKeyId
+	switch {
+	case peer.Role == identity.RoleNode:
+		err = s.checkIncarnation(ctx, peer, caller)
+	case !bytes.Equal(identity.GetOriginalCertificate(caller).AuthorityKeyId, issuerID):
+		err = fmt.Errorf("%w: the collector has another authority than %v; finish the rotation", ErrUnavailable, peer)
+	default:
+		err = s.checkRevocation(ctx, peer, caller)
+	}
+	if err != nil {
+		return peer, nil, err
+	}
+	renewed, err := collector.CertifyRenewal(caller)
+	if err != nil {
+		return peer, nil, err
+	}
+	return peer, &reply{Certificate: renewed.Raw}, nil
+}
+
+// checkIncarnation asks a majority, which includes a node of each reservation.
+func (s *Service) checkIncarnation(ctx context.Context, node identity.Peer, certificate *x509.Certificate) error {
+	clusterMap := s.Map.Get()
+	if !clusterMap.HasGroup(node.Node.Group) {
+		return fmt.Errorf("%w: the collector's cluster map has no group %d", ErrUnavailable, node.Node.Group)
+	}
+	if clusterMap.IsRemoved(node.Node.Group) || node.IsForeignNode(clusterMap) {
+		return fmt.Errorf("%w: the group of %v is not in the cluster", ErrDenied, node)
+	}
+	survey := revocation.SurveyNodes(ctx, s.Pool, clusterMap, node.Node, nil)
+	latest := revocation.FindLatestEvidence(survey.Evidence)
+	if latest.Incarnation > node.Incarnation || latest.Incarnation == node.Incarnation &&
+		revocation.GetPublicKey(latest.Certificate) != revocation.GetPublicKey(certificate) {
+		return fmt.Errorf("%w: %v is replaced", ErrDenied, node)
+	}
+	if err := survey.CheckMajority(); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
+}
