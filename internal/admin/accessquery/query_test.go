@@ -46,6 +46,16 @@ func TestQueryNamesEachReaderBeforeAndAfterPruningAndARestart(t *testing.T) {
 	})
 }
 
+func TestReadWithoutAnOutcomeIsListedAsStarted(t *testing.T) {
+	runWithLogs(t, func(t *testing.T, f *fixture) {
+		f.logRequest("finished", "started")
+		f.logRequest("finished", "success")
+		time.Sleep(time.Second)
+		f.logRequest("interrupted", "started")
+		require.Equal(t, []string{"finished success 1", "interrupted started 1"}, listReaders(f.runQuery(f.startedAt)))
+	})
+}
+
 func TestShareWithoutARequestIsAGap(t *testing.T) {
 	runWithLogs(t, func(t *testing.T, f *fixture) {
 		f.readThroughGateway("billing")

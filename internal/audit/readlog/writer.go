@@ -21,6 +21,9 @@ import (
 const (
 	// By default, a read log takes at most 1/defaultSizeDivisor of its file system.
 	defaultSizeDivisor = 20
+	// The read log yields at twice the reserve at which a collector defers the logs that it receives.
+	maxLowSpace     = 4 << 30
+	lowSpaceDivisor = 4
 	// maxFileCount files share the size limit.
 	maxFileCount = 256
 )
@@ -69,7 +72,8 @@ func (w *Writer) measureSpace() (maxSize int64, isLow bool, err error) {
 		getSpace = diskio.GetSpace
 	}
 	availableBytes, totalBytes, err := getSpace(filepath.Dir(w.Directory))
-	return cmp.Or(w.MaxSize, totalBytes/defaultSizeDivisor), msglog.IsSpaceLow(availableBytes, totalBytes), err
+	isLow = availableBytes < min(maxLowSpace, totalBytes/lowSpaceDivisor)
+	return cmp.Or(w.MaxSize, totalBytes/defaultSizeDivisor), isLow, err
 }
 
 // RemoveOldestFiles applies the size limit. It also frees a file system that is nearly full, because the
