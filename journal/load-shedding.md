@@ -31,6 +31,10 @@ An idle 32-core machine ran four clusters of 50 nodes and 5 gateways, each on 4 
 
 Figures above 100 have two causes: 256 workers do not saturate the cluster, and reads get more than their usual part. With cores of their own at twice the load, gateways served 55 to 175% of the closed loop's writes, half of the refusals took at most 4 ms, and one attempt in six runs failed from 2 s after the overload.
 
+One later run, of 77f9c0e7 with the last listener, took the capacity from 768 workers, and the host withheld 44 CPU seconds. **It was worse.** In the order of the table, shared cores served 48, 27, 35 and 31%, and separate ones 80, 111, 32 and 3%. Almost no write was served, requests still failed 4 s after the load, and late homes had cost 559 to 4,388 rebuilt items. With the later rule for late nodes in a congested cluster (c499a258), two local runs rebuilt 12 and 104 items. The last listener is thus not shown to help.
+
 ## Still open
+
+Local clusters give a gateway the scheduler weight of a node, although it needs several times the CPU time. In one overload the gateways' threads waited 19 times as long as they ran. Pings were then 500 ms late whatever the limit, and the lower bound from the earlier peak kept that limit high for 4 s. A constant bound of 64 instead of 256 served 15,055 against 10,980 requests in one pair of runs, at a load average of 200; it is not shipped, because it would throttle writes over a congested link.
 
 A gateway that is itself out of CPU time queues requests in the Go scheduler and in its sockets, before any limiter. A refusal over HTTP/2 costs it about a quarter of a read. At 8 times the capacity with 2 retries there are 21 refusals for each served request, so on shared cores they take most of the machine; refusals then took 0.9 s at the median, and retries still failed 4 s after the load had ended. That needs more gateways, or callers with a retry budget.
