@@ -29,6 +29,8 @@ That alone made saturation worse for spares. The tail estimate now held only the
 |The same with a load delay of 1 peak instead of 3|149|1,130|
 |And the tolerance rises with the congestion|3, 58, 30|260, 590, 610|
 
+At twice the capacity, open loop with retries, 15 s still used 281 spares and handoffs. The trace showed homes 1 to 3 s late at a load delay just below that. With the load delay tripled in congestion too, one such run used none; a stall of 1.3 s before it used 40.
+
 ## Measurement
 
 A temporary patch timed the phases of each put, with switches for each rule. 120 nodes in 12 delayed sites on 32 cores, 20,000 secrets, 4,800 operations a second, three alternating runs. The runs were noisy: the read p50 followed the p99 of the gateways' log syncs, which varied from 7 to 60 ms.

@@ -24,11 +24,12 @@ const (
 	maxBatchDelay       = 30 * time.Millisecond
 )
 
-// Congestion adds congestedToleranceFactor batch delays to the tolerance, up to maxToleranceFactor times that.
-const (
-	congestedToleranceFactor = 10
-	maxToleranceFactor       = 3
-)
+// scaleByCongestion multiplies a delay that operations tolerate, by up to 3 from a batchDelay of 4 ms.
+// Queues then differ far more between nodes, and a hedge or a spare adds load and joins another queue.
+func scaleByCongestion(delay, batchDelay time.Duration) time.Duration {
+	const maxFactor, fullBatchDelay = 3, 4 * time.Millisecond
+	return delay + (maxFactor-1)*delay*min(batchDelay, fullBatchDelay)/fullBatchDelay
+}
 
 func getNoticeDelay(notice protocol.Request) time.Duration {
 	if notice.GetType() == protocol.TypeCommit {

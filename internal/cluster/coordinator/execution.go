@@ -237,7 +237,7 @@ func (e *execution) GetPeerState(node placement.NodeID) register.PeerState {
 	}
 	var peakDelay time.Duration
 	if !e.isRead {
-		peakDelay = e.coordinator.voteTimes.GetPeakDelay(node, now)
+		peakDelay = scaleByCongestion(e.coordinator.voteTimes.GetPeakDelay(node, now), e.batchDelay)
 	}
 	return register.PeerState{
 		IsAvailable: state.IsReachable && !isRefusing, Estimate: estimate, RoundTripTime: roundTrip,
@@ -256,10 +256,8 @@ func (e *execution) FillRandom(buffer []byte) {
 	}
 }
 
-// GetTolerance rises with the congestion, in which a hedge adds load and joins another queue.
 func (e *execution) GetTolerance() time.Duration {
-	tolerance := e.getTracker().GetTolerance()
-	return tolerance + e.batchDelay + min(congestedToleranceFactor*e.batchDelay, (maxToleranceFactor-1)*tolerance)
+	return scaleByCongestion(e.getTracker().GetTolerance(), e.batchDelay) + e.batchDelay
 }
 
 func (e *execution) GetQueueingDelay() time.Duration { return e.getEstimator().GetEstimate() }
