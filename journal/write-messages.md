@@ -15,6 +15,8 @@ A put had 204 messages and awaited 102 syncs: 28 stores, 34 accepts and 40 confi
 
 The quorums are unchanged, so no model changed: each already lets any message be lost. What changed is the usual case. The fourth group learns a write up to 100 ms after the others, and not at all if the writer dies in that time; it then resolves its promise like any abandoned one. A read of that group in those 100 ms needs a second call for its shares. Delegates therefore still ask all groups.
 
+In `sim.TestOperationsStopWaitingForSlowNodes`, the slowest of 10 puts takes 28 ms when quiet, 27 to 28 ms beside members that are 150 ms late, and 35 ms beside a site that is 300 ms late, once the client has noticed them.
+
 ## Queueing and slow nodes
 
 A reply counted as late above 3 times the median delay. Reply times under load have a long tail, so many healthy nodes became slow, and reads of their shares degraded. 66d0846 ignored delays below 20 times the ping congestion. Now a reply is late only above twice the peak that two thirds of the nodes reach themselves, which compares a tail with a tail and needs no ping.
