@@ -70,12 +70,10 @@ func (n *node) createExchanger(credentials *identity.Credentials, settings *conf
 		OnInstall: func(installed *placement.Map) {
 			n.logger.Info("installed a cluster map", "version", installed.Version, "moves", len(installed.Moves))
 			n.logRemoval()
-			n.adjustSyncInterval()
 			n.runtime.SendSignal(n.mapChanged)
 		},
 	}
 	n.maps = exchanger
-	n.adjustSyncInterval()
 	switch promise, err := n.store.Get(tableMap, promiseID); {
 	case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrCorrupt):
 	case err != nil:

@@ -33,8 +33,6 @@ type syncPacer struct {
 	meanDuration, meanInterval time.Duration
 	meanWaiterCount            float64
 	bypassCount                atomic.Int32
-	// minInterval is the duration of [Store.SetMinSyncInterval].
-	minInterval atomic.Int64
 	// bypassSignal has capacity 1.
 	bypassSignal chan struct{}
 }
@@ -52,13 +50,7 @@ func (p *syncPacer) recordSync(startedAt time.Time, duration time.Duration, batc
 	p.meanWaiterCount += (float64(waiterCount) - p.meanWaiterCount) / rateSampleCount
 	load := p.meanWaiterCount * float64(p.meanDuration) / float64(max(p.meanInterval, 1))
 	factor := syncIntervalFactor * min(max(load-minPacedLoad, 0)/(fullyPacedLoad-minPacedLoad), 1)
-	interval = max(time.Duration(factor*float64(p.meanDuration)), time.Duration(p.minInterval.Load()))
-	p.nextSyncAt = startedAt.Add(min(interval, maxSyncInterval))
-}
-
-// SetMinSyncInterval paces commits at any load, so that they start at least interval apart.
-func (s *Store) SetMinSyncInterval(interval time.Duration) {
-	s.pacer.minInterval.Store(int64(interval))
+	p.nextSyncAt = startedAt.Add(min(time.Duration(factor*float64(p.meanDuration)), maxSyncInterval))
 }
 
 // waitUntilDue returns at nextSyncAt, during a bypass, or when ctx ends.
