@@ -84,7 +84,8 @@ func (w *Witnesses) OpenConnections(ctx context.Context, duration time.Duration)
 	nodes := w.listReachableNodes(q.selectRecorders(w.selectReachable(q.witnesses)))
 	w.RunAll(len(nodes), func(index int) {
 		if w.Runtime.SleepFor(ctx, duration*time.Duration(index)/time.Duration(len(nodes))) == nil {
-			_ = w.Call(ctx, nodes[index], new(catchup.CompareRequest), new(catchup.CompareReply)) // The lease dials again.
+			// After a failure, the lease dials again.
+			_ = w.Call(ctx, nodes[index], new(catchup.CompareRequest), new(catchup.CompareReply))
 		}
 	})
 }

@@ -33,7 +33,9 @@ func (g *surveyGroup) enableClaims() {
 	for _, agent := range g.agents {
 		call := agent.Call
 		agent.MarkBindingsComplete()
-		agent.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		agent.Call = func(
+			ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message,
+		) error {
 			comparison, isComparison := request.(*catchup.CompareRequest)
 			if !isComparison {
 				return call(ctx, node, request, reply)

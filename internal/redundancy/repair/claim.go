@@ -125,7 +125,8 @@ func (s session) serveClaims(ctx context.Context, requester placement.MemberInde
 		claim, positions := &claims[index], placement.GetPositions(claims[index].Key, s.Self.Group)
 		spare := positions.FindPosition(requester) - placement.SlotsPerStripe
 		incarnations := replica.GetSpareIncarnations(&positions, &s.view.Incarnations)
-		reply.isGranted[index] = spare >= 0 && s.Replica.BindSpare(claim.WriteName, spare, claim.slot, incarnations) && mayGrant
+		isBound := spare >= 0 && s.Replica.BindSpare(claim.WriteName, spare, claim.slot, incarnations)
+		reply.isGranted[index] = isBound && mayGrant
 	})
 	if mayGrant {
 		s.attestGrants(requester, claims, &reply)
@@ -193,7 +194,8 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 	s.runEach(len(orders), func(index int) {
 		if order := &orders[index]; isRequested[index] && s.getPosition(order.Key) >= placement.SlotsPerStripe {
 			order.isClaimed, order.grants = true, 0
-			request.claims = append(request.claims, claim{order.getWriteName(), order.Target.Slot, order.getHelperMembers()})
+			request.claims = append(request.claims,
+				claim{order.getWriteName(), order.Target.Slot, order.getHelperMembers()})
 			orderIndexes = append(orderIndexes, index)
 		}
 	})

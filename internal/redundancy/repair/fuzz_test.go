@@ -28,7 +28,8 @@ func FuzzMessages(f *testing.F) {
 		newSampleBatch(bindingsPageRequest{}), newSampleBatch(bindingsPage{entries: []replica.WriteBindings{{}}}),
 		&DescribeRequest{Names: []sharing.WriteName{{}}}, &DescribeReply{Items: []ItemDescription{{IsPresent: true}}},
 		newSampleBatch(Order{isClaimed: true, attestations: new(attestations)}),
-		newSampleBatch(lossNotice{}), newSampleBatch(result{itemSize: 1}), newSampleBatch(contribution{itemSize: 1}), newSampleBatch(Order{sizeLimit: 1, repairID: new(repairID)}),
+		newSampleBatch(lossNotice{}), newSampleBatch(result{itemSize: 1}), newSampleBatch(contribution{itemSize: 1}),
+		newSampleBatch(Order{sizeLimit: 1, repairID: new(repairID)}),
 		newSampleBatch(bindRequest{}), newSampleBatch(result{isSuccess: true}), newSampleBatch(contribution{data: []byte{1}}),
 		newSampleBatch(Order{Helpers: []Holder{{Member: 1, Slot: 1}, {Member: 2, Slot: 2}, {Member: 4, Slot: 4}}}))
 }

@@ -62,7 +62,9 @@ func (s session) getPeer(member placement.MemberIndex) identity.Peer {
 // of its log shows the commit inside the epoch. item must match its digest.
 // commit is working memory.
 func (s session) logCommit(commit *msglog.RepairCommit, order *Order, item *register.Item, confirmed placement.MemberSet) error {
-	*commit = msglog.RepairCommit{Spec: *s.setSpec(&commit.Spec, order), Confirmed: confirmed, Digest: msglog.Digest(item.Digests[item.Slot][:])}
+	*commit = msglog.RepairCommit{
+		Spec: *s.setSpec(&commit.Spec, order), Confirmed: confirmed, Digest: msglog.Digest(item.Digests[item.Slot][:]),
+	}
 	return s.MessageLog.AppendRepairCommitIf(commit, s.isCurrent)
 }
 

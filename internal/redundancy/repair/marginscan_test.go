@@ -17,7 +17,8 @@ func TestInterruptedMarginScansListEveryKey(t *testing.T) {
 	g := newGroupWithSecrets(t, slices.Repeat([][]byte{[]byte("secret")}, epochCount*marginBatchSize))
 	agent, usedSpare := g.agents[0], replica.Binding{Slots: sharing.AllSlots}
 	for _, name := range g.names {
-		_, err := agent.Replica.MergeBindings(name, replica.Bindings{usedSpare, usedSpare, usedSpare}, [3]placement.Incarnation{})
+		bindings := replica.Bindings{usedSpare, usedSpare, usedSpare}
+		_, err := agent.Replica.MergeBindings(name, bindings, replica.SpareIncarnations{})
 		require.NoError(t, err)
 	}
 	scheduler, listed, isScanning := newTestScheduler(agent), map[placement.KeyID]bool{}, false

@@ -106,8 +106,9 @@ func (s session) mayReceive(order *Order) bool {
 	if position < placement.SlotsPerStripe {
 		return position == int(order.Target.Slot)
 	}
-	stripe, isHeld := replica.Stripe{WriteID: order.WriteID}, false
-	if stripe.Index, isHeld = s.Replica.FindVacancy(order.getWriteName()); !isHeld {
+	stripeIndex, isHeld := s.Replica.FindVacancy(order.getWriteName())
+	stripe := replica.Stripe{Index: stripeIndex, WriteID: order.WriteID}
+	if !isHeld {
 		stripe, isHeld = s.Replica.GetStripe(order.Key)
 	}
 	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&

@@ -39,7 +39,8 @@ func (s session) serveDigests(requests []digestRequest) ([]digestReply, error) {
 	}
 	replies := make([]digestReply, len(requests))
 	s.runEach(len(requests), func(index int) {
-		if own := s.Replica.GetRangeSnapshot(requests[index].index, replica.ScopeCommitted, 0); own.Digest != requests[index].digest {
+		own := s.Replica.GetRangeSnapshot(requests[index].index, replica.ScopeCommitted, 0)
+		if own.Digest != requests[index].digest {
 			replies[index].buckets = &own.Buckets
 		}
 	})

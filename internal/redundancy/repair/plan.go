@@ -105,7 +105,7 @@ func PlanRepair(status *StripeStatus, preference uint32) Plan {
 		}
 		holding := &status.Holdings[member]
 		plan.Bindings = plan.Bindings.Merge(holding.Bindings, incarnations)
-		if holding.HasItem && !(status.Isolated.Contains(member) && plan.Available.Contains(holding.Slot)) {
+		if holding.HasItem && (!status.Isolated.Contains(member) || !plan.Available.Contains(holding.Slot)) {
 			plan.Holders[holding.Slot], plan.Available = member, plan.Available.Add(holding.Slot)
 		}
 	}

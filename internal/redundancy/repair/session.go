@@ -62,7 +62,8 @@ func (s session) runEachChunk(count int, task func(start, end int)) {
 // readItems calls visit, in no defined order, with each item of the writes of getName that this member has.
 // The item is valid during the call.
 func (s session) readItems(
-	ctx context.Context, count int, getName func(index int) sharing.WriteName, visit func(index int, item *register.Item),
+	ctx context.Context, count int, getName func(index int) sharing.WriteName,
+	visit func(index int, item *register.Item),
 ) {
 	s.readAhead(ctx, replica.TableItems, count, getName)
 	names := make([]sharing.WriteName, min(count, readChunkSize))
@@ -106,7 +107,8 @@ func (s session) runEachWrite(count int, getName func(index int) sharing.WriteNa
 			ids := ids[:min(len(ids), count-index)]
 			for _, table := range tables {
 				if table == replica.TableBindings {
-					s.Replica.PrefetchWrites(len(ids), func(offset int) sharing.WriteName { return getName(index + offset) })
+					getLaterName := func(offset int) sharing.WriteName { return getName(index + offset) }
+					s.Replica.PrefetchWrites(len(ids), getLaterName)
 					continue
 				}
 				for offset := range ids {

@@ -74,7 +74,8 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 		if order.Target.Member != s.Self.Member || requester != s.Self.Member && !s.mayReceive(order) || s.setSpec(&commit.Spec, order).Validate() != nil {
 			return
 		}
-		results[index].isSuccess = s.Replica.HasItem(order.WriteID) && s.Replica.VerifyItem(order.Key, order.WriteID, itemBuffer)
+		results[index].isSuccess = s.Replica.HasItem(order.WriteID) &&
+			s.Replica.VerifyItem(order.Key, order.WriteID, itemBuffer)
 		if !results[index].isSuccess {
 			isRequested[index], requestedCount = true, requestedCount+1
 		}
@@ -122,7 +123,8 @@ func (s session) serveRebuild(ctx context.Context, requester placement.MemberInd
 	}
 	s.runEachOrder(orders, holdingTables, func(index int) {
 		if item := computeItem(index, itemBuffer); item != nil {
-			if results[index].isSuccess = s.Replica.AddVerifiedItem(item, orders[index].path) == nil; results[index].isSuccess {
+			results[index].isSuccess = s.Replica.AddVerifiedItem(item, orders[index].path) == nil
+			if results[index].isSuccess {
 				s.rebuiltCounts[len(orders[index].Helpers)].Add(1)
 			}
 			clear(item.Data)
@@ -141,8 +143,8 @@ func (s session) commitSum(commit *msglog.RepairCommit, itemBuffer []byte, order
 	item = &register.Item{ItemHeader: register.ItemHeader{
 		Key: order.Key, WriteID: order.WriteID, Stripe: order.Stripe, Slot: order.Target.Slot,
 	}}
-	summands, isConsistent := make([][]byte, len(terms), placement.SharesPerStripe), parseMetadata(terms[0].metadata, item)
-	expectedHash := hashMetadata(terms[0].metadata)
+	summands := make([][]byte, len(terms), placement.SharesPerStripe)
+	isConsistent, expectedHash := parseMetadata(terms[0].metadata, item), hashMetadata(terms[0].metadata)
 	for index, term := range terms {
 		summands[index] = term.data
 		isConsistent = isConsistent && (index == 0 || bytes.Equal(term.metadata, expectedHash[:]))

@@ -111,14 +111,10 @@ func (r *Replica) MergeBindings(
 ) (Bindings, error) {
 	keys := r.lockRange(name.Key)
 	defer keys.mutex.Unlock()
-	merged, isChanged, err := r.mergeBindings(keys, name, bindings, current, r.HasItem(name.WriteID),
+	return r.mergeBindings(keys, name, bindings, current, r.HasItem(name.WriteID),
 		func(record *register.Record) bool {
 			return record.Committed.State.IsCurrent(name.WriteID) || record.GetLatest().State.IsCurrent(name.WriteID)
 		})
-	if isChanged {
-		r.reportStripeChange(name.Key)
-	}
-	return merged, err
 }
 
 // BindSpare binds the current incarnation of a spare to slot, and reports whether that is its
@@ -135,14 +131,12 @@ func (r *Replica) BindSpare(
 	defer keys.mutex.Unlock()
 	var bindings Bindings
 	bindings[spare] = Binding{Incarnation: current[spare], Slots: sharing.SlotSet(0).Add(slot)}
-	merged, isChanged, err := r.mergeBindings(keys, name, bindings, current, r.hasOrdinaryItem(keys, name.Key, name.WriteID),
+	hasItem := r.hasOrdinaryItem(keys, name.Key, name.WriteID)
+	merged, err := r.mergeBindings(keys, name, bindings, current, hasItem,
 		func(record *register.Record) bool {
 			stripe, isHeld := r.findStripe(&record.Committed.State.Value)
 			return isHeld && stripe.WriteID == name.WriteID
 		})
-	if isChanged {
-		r.reportStripeChange(name.Key)
-	}
 	return err == nil && merged[spare] == bindings[spare]
 }
 
@@ -151,25 +145,36 @@ func (r *Replica) BindSpare(
 // locked keys: erasure removes the item first, and then the bindings under that lock.
 func (r *Replica) mergeBindings(keys *keyRange, name sharing.WriteName, bindings Bindings, current SpareIncarnations,
 	hasItem bool, isValid func(*register.Record) bool,
-) (merged Bindings, isChanged bool, err error) {
-	// The record is read without the lock of the bindings.
-	for isProved := !hasItem && keys.isVacant(name); ; isProved = true {
-		if isProved || hasItem {
-			r.bindings.mutex.Lock()
-			stored := r.bindings.getShard(name.WriteID).getBindings(name.WriteID)
-			merged = stored.Merge(bindings, current)
-			isAllowed := isProved || merged.Covers(stored)
-			if isAllowed && merged != stored {
-				r.replaceBindings(keys, name, stored, merged)
-			}
-			if r.bindings.mutex.Unlock(); isAllowed {
-				return merged, merged != stored, nil
-			}
-		}
-		if state, err := r.loadKey(keys, name.Key); err != nil || !isValid(&state.record) {
-			return Bindings{}, false, cmp.Or(err, ErrNotCurrent)
+) (Bindings, error) {
+	if hasItem {
+		if merged, isMerged := r.applyMerge(keys, name, bindings, current, true); isMerged {
+			return merged, nil
 		}
 	}
+	if !keys.isVacant(name) {
+		if state, err := r.loadKey(keys, name.Key); err != nil || !isValid(&state.record) {
+			return Bindings{}, cmp.Or(err, ErrNotCurrent)
+		}
+	}
+	merged, _ := r.applyMerge(keys, name, bindings, current, false)
+	return merged, nil
+}
+
+// applyMerge changes nothing if mustOnlyAdd is true and the merge would drop a stored binding.
+func (r *Replica) applyMerge(
+	keys *keyRange, name sharing.WriteName, bindings Bindings, current SpareIncarnations, mustOnlyAdd bool,
+) (merged Bindings, isMerged bool) {
+	r.bindings.mutex.Lock()
+	defer r.bindings.mutex.Unlock()
+	stored := r.bindings.getShard(name.WriteID).getBindings(name.WriteID)
+	if merged = stored.Merge(bindings, current); mustOnlyAdd && !merged.Covers(stored) {
+		return stored, false
+	}
+	if merged != stored {
+		r.replaceBindings(keys, name, stored, merged)
+		r.reportStripeChange(name.Key)
+	}
+	return merged, true
 }
 
 // replaceBindings needs keys and the bindings locked.

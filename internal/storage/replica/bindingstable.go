@@ -211,7 +211,8 @@ func (l *bindingLog) findHashes(ids []store.ID) (hashes [store.PrefetchCount]uin
 	}
 	l.prefetchEntries(len(ids), func(index int) sharing.WriteID { return sharing.WriteID(ids[index]) })
 	for index, id := range ids {
-		hashes[index] = hashBindings(sharing.WriteID(id), l.getShard(sharing.WriteID(id)).getBindings(sharing.WriteID(id)))
+		writeID := sharing.WriteID(id)
+		hashes[index] = hashBindings(writeID, l.getShard(writeID).getBindings(writeID))
 	}
 	return hashes
 }

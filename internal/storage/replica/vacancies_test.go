@@ -49,8 +49,10 @@ func TestVacancyAgreesWithTheRecord(t *testing.T) {
 			expected, _ := f.GetStripe(name.Key)
 			stripe, isVacant := f.FindVacancy(name)
 			_, isOldVacant := f.FindVacancy(sharing.WriteName{Key: name.Key, WriteID: getTestWriteID(path, version-1)})
-			if isVacant != (!f.HasItem(name.WriteID) && !hasWriterSpare[path]) || isVacant && stripe != expected.Index || isOldVacant {
-				t.Fatalf("step %d: %s has vacancy %t of stripe %d, and its previous write %t", step, path, isVacant, stripe, isOldVacant)
+			isExpected := !f.HasItem(name.WriteID) && !hasWriterSpare[path]
+			if isVacant != isExpected || isVacant && stripe != expected.Index || isOldVacant {
+				t.Fatalf("step %d: %s has vacancy %t of stripe %d, and its previous write %t",
+					step, path, isVacant, stripe, isOldVacant)
 			}
 		}
 	}

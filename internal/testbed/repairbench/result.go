@@ -139,8 +139,10 @@ func (r *Result) addLatencies(load *loadGenerator) {
 	getTime := func(seconds float64) time.Time { return r.faultAt.Add(time.Duration(seconds * float64(time.Second))) }
 	var start time.Time
 	end := time.Now()
-	r.QuietReads, r.Reads = load.reads.summarizeLatencies(start, r.faultAt), load.reads.summarizeLatencies(r.faultAt, end)
-	r.QuietWrites, r.Writes = load.writes.summarizeLatencies(start, r.faultAt), load.writes.summarizeLatencies(r.faultAt, end)
+	r.QuietReads = load.reads.summarizeLatencies(start, r.faultAt)
+	r.Reads = load.reads.summarizeLatencies(r.faultAt, end)
+	r.QuietWrites = load.writes.summarizeLatencies(start, r.faultAt)
+	r.Writes = load.writes.summarizeLatencies(r.faultAt, end)
 	r.LostReads = load.lostReads.summarizeLatencies(r.faultAt, end)
 	r.RebuildingReads = load.reads.summarizeLatencies(getTime(r.FirstItemSeconds), getTime(r.RebuiltSeconds))
 }
@@ -216,7 +218,8 @@ func FormatText(results []Result) string {
 			r.CPUSeconds, r.LoadCPUSeconds, r.SurvivorCPUSeconds, r.FailingCPUSeconds, failingMember)
 		fmt.Fprintf(&text, "  repair traffic  %.0f MB; steady %.0f MB/s, peak %.0f MB/s\n",
 			float64(r.RepairBytes)/1e6, r.SteadyBytesPerSecond/1e6, r.PeakBytesPerSecond/1e6)
-		fmt.Fprintf(&text, "  largest node    %.0f MB live on disk before, %.0f MB after; peak resident memory %d MiB\n",
+		fmt.Fprintf(&text,
+			"  largest node    %.0f MB live on disk before, %.0f MB after; peak resident memory %d MiB\n",
 			float64(r.LiveBytes)/1e6, float64(r.FinalLiveBytes)/1e6, r.PeakResidentBytes>>20)
 		fmt.Fprintf(&text, "  quiet reads     %v\n  reads           %v\n  of lost shares  %v\n  in the rebuild  %v\n",
 			r.QuietReads, r.Reads, r.LostReads, r.RebuildingReads)

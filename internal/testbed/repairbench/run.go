@@ -48,7 +48,9 @@ const (
 )
 
 // AllScenarios lists the scenarios.
-var AllScenarios = []Scenario{ScenarioQuiet, ScenarioRestart, ScenarioReplace, ScenarioKill, ScenarioDeath, ScenarioRefill}
+var AllScenarios = []Scenario{
+	ScenarioQuiet, ScenarioRestart, ScenarioReplace, ScenarioKill, ScenarioDeath, ScenarioRefill,
+}
 
 // Options configure [Run]. All machines need equal Addresses, LoadHost, SecretCount and
 // BytesPerSecond, and copies of one AuthorityDirectory.

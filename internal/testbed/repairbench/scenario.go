@@ -133,7 +133,8 @@ func (d *driver) waitUntilHealthy(
 			inspectedAt = time.Now()
 		}
 		if err = errors.Join(err, timing.SleepFor(ctx, pollInterval)); err != nil {
-			return nil, fmt.Errorf("group is not healthy (%s; %d items missing): %w", current.Problem, missingCount, err)
+			return nil, fmt.Errorf("group is not healthy (%s; %d items missing): %w",
+				current.Problem, missingCount, err)
 		}
 	}
 }
@@ -235,7 +236,8 @@ func (d *driver) measureUnderLoad(
 	if scenario == ScenarioRefill {
 		quietMembers = quietMembers.Remove(failingMember)
 	}
-	quiet, err := d.waitUntilHealthy(ctx, quietMembers, func(*snapshot) bool { return time.Since(startedAt) > d.QuietDuration })
+	hasQuietEnded := func(*snapshot) bool { return time.Since(startedAt) > d.QuietDuration }
+	quiet, err := d.waitUntilHealthy(ctx, quietMembers, hasQuietEnded)
 	if err != nil {
 		return Result{}, err
 	}
