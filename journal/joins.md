@@ -45,4 +45,6 @@ HTTPS certificates cannot work this way, because their verifiers are other progr
 
 ## Failures
 
+The first version renewed at once if its time had passed. After an upgrade of a cluster that is 8 months old, all 600 nodes would have done so together, and each renewal makes the collector call every node. Each attempt now has a random delay.
+
 The collector's unit tests build a server without a connection pool, from which the first version took the TLS configuration. Every handshake failed, and the tests retried until their timeout.

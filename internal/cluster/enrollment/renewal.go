@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
@@ -25,9 +26,9 @@ const (
 	maxRenewalFraction = 0.65
 	// renewalCheckInterval is the period at which a server compares its certificate with the clock.
 	renewalCheckInterval = 2 * time.Second
-	// After a failure, a server waits for a retryDivisor-th of the lifetime, and at most maxRetryDelay.
-	retryDivisor  = 100
-	maxRetryDelay = 10 * time.Minute
+	// An attempt follows a random delay of at most an attemptDivisor-th of the remaining time, and maxAttemptDelay.
+	attemptDivisor  = 20
+	maxAttemptDelay = 20 * time.Minute
 )
 
 // GetRenewalTime returns the time at which the holder of certificate renews it. It depends on the signature, so
@@ -45,21 +46,28 @@ func RunRenewals(ctx context.Context, files config.TLS, collectorAddresses []str
 	if err != nil || len(collectorAddresses) == 0 {
 		return // The server reports the error of its own load.
 	}
-	for delay := time.Duration(0); timing.SleepFor(ctx, delay) == nil; {
+	for timing.SleepFor(ctx, renewalCheckInterval) == nil {
 		_ = credentials.ReloadFiles() // The server reports this error too.
 		current := credentials.GetSnapshot()
-		delay = renewalCheckInterval
-		if time.Now().Before(GetRenewalTime(current.Certificate)) || !identity.IsRenewable(current.Certificate) {
+		if time.Now().Before(GetRenewalTime(current.Certificate)) || !identity.IsRenewable(current.Certificate) ||
+			!identity.IsInValidityPeriod(current.Certificate) {
 			continue
+		}
+		if timing.SleepFor(ctx, drawAttemptDelay(time.Until(current.Certificate.NotAfter))) != nil {
+			return
 		}
 		if renewed, err := RenewCertificate(ctx, current, files.CertificateFile, collectorAddresses); err == nil {
 			logger.Info("certificate renewed", "expires_at", renewed.NotAfter)
 		} else if ctx.Err() == nil {
 			logger.Warn("certificate was not renewed", "expires_at", current.Certificate.NotAfter, "error", err)
 		}
-		// The delay also follows a success, because a collector with a slow clock issues a certificate that is due.
-		delay = max(delay, min(identity.GetLifetime(current.Certificate)/retryDivisor, maxRetryDelay))
 	}
+}
+
+// drawAttemptDelay spreads the servers that are due together, as after an upgrade or an outage of the collectors.
+// remaining is the time until the expiry.
+func drawAttemptDelay(remaining time.Duration) time.Duration {
+	return rand.N(min(max(remaining/attemptDivisor, time.Millisecond), maxAttemptDelay))
 }
 
 // RenewCertificate obtains a renewal of the certificate of current, and saves it beside certificateFile.
