@@ -70,6 +70,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Auditing the message logs](audit.md)
 - [A continuous audit that survives dead nodes](continuous-audit.md)
 - [The audit proves only time that evidence covers](audit-positive-coverage.md)
+- [An audit state without mask records, and collectors that share the writes](audit-state-and-partitions.md)
 
 ## Storage, network and speed
 

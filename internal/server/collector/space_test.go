@@ -67,6 +67,8 @@ func TestIncompleteSegmentAtTheReserveIsCompletedAndPruned(t *testing.T) {
 		f, directory := newFixture(t, 0), t.TempDir()
 		writer, err := msglog.Open(msglog.Options{Directory: directory, Credentials: f.issueCredentials(testNode), CheckpointInterval: time.Hour})
 		require.NoError(t, err)
+		// A record at the instant of a rotation could be in either segment, whose sizes would then differ.
+		time.Sleep(time.Millisecond)
 		for range segmentCount * msglog.DefaultSegmentAge / recordInterval {
 			time.Sleep(recordInterval)
 			// The records outweigh the header, whose size varies with the certificate.
