@@ -104,7 +104,8 @@ func newResult(scenario Scenario, quiet, snapshots []*snapshot) Result {
 	var ownerSeconds []float64
 	for member := range placement.AllMembers.Remove(failingMember).All() {
 		ownerSeconds = append(ownerSeconds, findSnapshot(func(s *snapshot) bool {
-			return isServing(s) && s.Nodes[member] != nil && s.Nodes[member].IsScanComplete
+			return isServing(s) && s.Nodes[member] != nil && s.Nodes[member].IsScanComplete &&
+				s.Nodes[member].AwaitingRepairCount == 0
 		}).getSecondsSince(before))
 	}
 	r.FirstOwnerSeconds, r.LastOwnerSeconds = slices.Min(ownerSeconds), slices.Max(ownerSeconds)
