@@ -49,6 +49,7 @@ func (s *Scheduler) listJobs() []*job {
 		{run: s.checkFormerRanges, interval: formerRangeInterval},
 		{run: func(ctx context.Context, _ *groupState) { s.agent.ConfirmDepartures(ctx) }, interval: idleInterval},
 		{run: s.maintainBindings, isDue: s.isBindingMaintenanceDue, interval: idleInterval},
+		{run: s.compactBindings, interval: LeaseInterval},
 	}
 }
 

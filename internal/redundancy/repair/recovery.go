@@ -117,14 +117,18 @@ func (s *Scheduler) maintainBindings(ctx context.Context, _ *groupState) {
 	}
 }
 
-// MaintainBindings makes one attempt to complete the bindings, or else closes an idle lease and compacts them.
+// compactBindings is a job of its own, so that it keeps no lease open.
+func (s *Scheduler) compactBindings(ctx context.Context, _ *groupState) {
+	_ = s.agent.Replica.CompactBindings(func() error { return s.agent.Sync(ctx) }) // The next call continues.
+}
+
+// MaintainBindings makes one attempt to complete the bindings, or else closes an idle lease.
 // Calls must not be concurrent.
 func (a *Agent) MaintainBindings(ctx context.Context) error {
 	s := session{Agent: a, view: a.GetView()}
 	switch {
 	case a.HasCompleteBindings():
-		return errors.Join(s.recordFirstLease(ctx), a.closeIdleLease(ctx), a.getWitnesses().SaveMapVersion(),
-			a.Replica.CompactBindings(func() error { return a.Sync(ctx) }))
+		return errors.Join(s.recordFirstLease(ctx), a.closeIdleLease(ctx), a.getWitnesses().SaveMapVersion())
 	case s.view == nil || !a.Replica.IsReady():
 		return nil
 	case a.getBindingState() == bindingsUnverified:

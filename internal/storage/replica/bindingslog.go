@@ -71,6 +71,15 @@ type bindingLog struct {
 	size                    int
 	// hasSingleRecords is true while the store may have records under the IDs of writes.
 	hasSingleRecords bool
+	// compaction is nil unless one has started. It belongs to [Replica.CompactBindings].
+	compaction *bindingCompaction
+}
+
+// bindingCompaction replaces the records before firstCopyNumber, which have replacedSize.
+type bindingCompaction struct {
+	firstCopyNumber uint64
+	replacedSize    int
+	nextShard       int
 }
 
 // getBindingLogID is little endian, because the store's index uses the first bytes.
@@ -169,25 +178,30 @@ func (r *Replica) loadBindingLogRecord(number uint64) error {
 	return nil
 }
 
-// startBindingCompaction returns the state of the log before the copies. isNeeded is true if it is more than
-// twice as large as the bindings, lacks a record, or must replace the records of an earlier release.
-func (r *Replica) startBindingCompaction() (nextNumber uint64, size int, isNeeded bool) {
+// startBindingCompaction returns nil unless the log is more than twice as large as the bindings, lacks a
+// record, or must replace the records of an earlier release.
+func (r *Replica) startBindingCompaction() *bindingCompaction {
 	l := &r.bindings
 	l.saveMutex.Lock()
 	defer l.saveMutex.Unlock()
-	return l.nextNumber, l.size, l.size > 2*r.CountBindings()+minCompactionSize ||
-		uint64(r.Storage.Count(TableBindings)) != l.nextNumber-l.firstNumber
-}
-
-// CompactBindings appends all bindings to the log and deletes the earlier records, if that is
-// needed. The store keeps the order of changes, so a crash at any point loses none. waitForDisk
-// returns once the earlier changes are durable. Calls must not be concurrent.
-func (r *Replica) CompactBindings(waitForDisk func() error) error {
-	firstCopyNumber, replacedSize, isNeeded := r.startBindingCompaction()
-	if !isNeeded {
+	if l.size <= 2*r.CountBindings()+minCompactionSize &&
+		uint64(r.Storage.Count(TableBindings)) == l.nextNumber-l.firstNumber {
 		return nil
 	}
+	return &bindingCompaction{firstCopyNumber: l.nextNumber, replacedSize: l.size}
+}
+
+// CompactBindings appends all bindings to the log and deletes the earlier records, if that is needed. The
+// store keeps the order of changes, so a crash at any point loses none. After an error, the next call
+// continues. waitForDisk returns once the earlier changes are durable. Calls must not be concurrent.
+func (r *Replica) CompactBindings(waitForDisk func() error) error {
 	l, queuedCount := &r.bindings, 0
+	if l.compaction == nil {
+		l.compaction = r.startBindingCompaction()
+	}
+	if err := r.SaveBindings(); err != nil || l.compaction == nil {
+		return err
+	}
 	limitQueue := func(changeCount int, err error) error {
 		if queuedCount += changeCount; err != nil || queuedCount < compactionStepCount {
 			return err
@@ -195,8 +209,9 @@ func (r *Replica) CompactBindings(waitForDisk func() error) error {
 		queuedCount = 0
 		return cmp.Or(r.SaveBindings(), waitForDisk())
 	}
-	for index := range l.shards {
-		if err := limitQueue(l.copyShard(index), nil); err != nil {
+	for l.compaction.nextShard < len(l.shards) {
+		l.compaction.nextShard++
+		if err := limitQueue(l.copyShard(l.compaction.nextShard-1), nil); err != nil {
 			return err
 		}
 	}
@@ -215,14 +230,14 @@ func (r *Replica) CompactBindings(waitForDisk func() error) error {
 		}
 	}
 	// Only this function changes these fields after Open.
-	for l.hasSingleRecords = false; l.firstNumber < firstCopyNumber; l.firstNumber++ {
+	for l.hasSingleRecords = false; l.firstNumber < l.compaction.firstCopyNumber; l.firstNumber++ {
 		if err := limitQueue(1, r.Storage.Delete(TableBindings, getBindingLogID(l.firstNumber))); err != nil {
 			return err
 		}
 	}
 	l.saveMutex.Lock()
 	defer l.saveMutex.Unlock()
-	l.size -= replacedSize
+	l.size, l.compaction = l.size-l.compaction.replacedSize, nil
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -140,6 +141,25 @@ func TestRecordsOfSingleBindingsMigrateAcrossAnyCrash(t *testing.T) {
 		require.False(t, storage.Has(replica.TableBindings, store.ID(getTestWriteID("c", 1))))
 		f.verifyBindings()
 	}
+}
+
+// Copies that began again at each attempt would fill a disk whose syncs are too slow for the timeout.
+func TestInterruptedCompactionOfBindingsContinues(t *testing.T) {
+	const writeCount = 20_000
+	f, bindings := newBindingsFixture(t), replica.Bindings{{Incarnation: 1, Slots: 4}}
+	for index := range writeCount {
+		writeID := sharing.WriteID{byte(index), byte(index >> 8)}
+		require.NoError(t, f.Storage.Put(replica.TableBindings, store.ID(writeID), codec.Encode(&bindings)))
+		f.expected[writeID] = bindings
+	}
+	var err error
+	f.Replica, err = replica.Open(f.Options)
+	require.NoError(t, err)
+	for attempt := 0; f.CompactBindings(func() error { return context.DeadlineExceeded }) != nil; attempt++ {
+		require.Less(t, attempt, 20)
+	}
+	require.Less(t, f.Storage.Count(replica.TableBindings), 30)
+	f.verifyBindings()
 }
 
 func TestBindingsThatTheStoreRefusedAreSavedLater(t *testing.T) {
