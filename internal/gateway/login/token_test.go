@@ -274,6 +274,33 @@ func TestTokenEndsWithTheCertificateOfItsGateway(t *testing.T) {
 	})
 }
 
+func TestRetiredAuthorityEndsItsTokensButNoRoleOrRevocation(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		previous, keyFile := f.startGateway(0), f.AuthorityFile+".next"
+		require.NoError(t, identity.AddAuthority(f.AuthorityFile, keyFile))
+		var err error
+		f.Authority, err = identity.LoadAuthority(f.AuthorityFile, keyFile)
+		require.NoError(t, err)
+		f.ReloadAuthorities()
+		renewed := f.startGateway(1)
+		f.admin.Registry = f.OpenRegistry(f.IssueCredentials(tokentest.Operator), 0)
+		require.NoError(t, f.admin.Registry.SignTable(t.Context()))
+		old, kept, revoked := f.logIn(previous), f.logIn(renewed), f.logIn(renewed)
+		require.NoError(t, previous.RevokeToken(t.Context(), revoked.Text))
+		f.requireVerdict(renewed, old.Text, nil)
+
+		require.NoError(t, identity.RetireAuthorities(f.AuthorityFile))
+		f.ReloadAuthorities()
+		time.Sleep(propagationTime)
+		for _, gateway := range []*Service{renewed, f.startGateway(2)} {
+			f.requireVerdict(gateway, old.Text, token.ErrUnknown)
+			f.requireVerdict(gateway, revoked.Text, token.ErrUnknown)
+			f.requireVerdict(gateway, kept.Text, nil)
+			f.logIn(gateway)
+		}
+	})
+}
+
 func TestGatewayWithoutAListOfRevokedKeysRefusesLoginTokens(t *testing.T) {
 	runWithCluster(t, []int{4}, func(_ *testing.T, f *fixture) {
 		text, credentials := f.logIn(f.startGateway(0)).Text, f.IssueCredentials(tokentest.Gateway)
