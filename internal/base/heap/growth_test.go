@@ -8,6 +8,7 @@ import (
 
 func TestGrowthPercentFallsWithTheLiveHeap(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: 20, 180 << 20: 20, 360 << 20: 10, 1 << 40: 2} {
-		require.Equal(t, expected, getGrowthPercent(liveBytes, NodeGrowthPercent, MaxNodeGrowthBytes), "%d bytes", liveBytes)
+		actual := getGrowthPercent(liveBytes, NodeGrowthPercent, MaxNodeGrowthBytes)
+		require.Equal(t, expected, actual, "%d bytes", liveBytes)
 	}
 }

@@ -37,13 +37,13 @@ func CollapseHugePages() {
 	if mode, err := os.ReadFile(hugePageModeFile); err != nil || bytes.Contains(mode, []byte("[never]")) {
 		return
 	}
-	for previousCount := int64(0); ; {
+	for previous := (unix.Rusage{}); ; {
 		time.Sleep(collapseInterval)
 		var usage unix.Rusage
-		if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || int64(usage.Minflt)-previousCount < minFaultCount {
+		if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || usage.Minflt-previous.Minflt < minFaultCount {
 			continue
 		}
-		previousCount = int64(usage.Minflt)
+		previous = usage
 		table, _ := os.ReadFile("/proc/self/maps") // Without it, no mapping is collapsed.
 		executable, _ := os.Executable()
 		for _, m := range parseMappings(string(table), executable) {

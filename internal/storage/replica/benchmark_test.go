@@ -105,7 +105,8 @@ func (n *benchmarkNode) writeBindings(b *testing.B) {
 		}
 		name := sharing.WriteName{Key: placement.KeyID(id), WriteID: record.Committed.State.WriteID}
 		if opened.HasItem(name.WriteID) {
-			_, err = opened.MergeBindings(name, replica.Bindings{{Incarnation: 1, Slots: 1}}, replica.SpareIncarnations{1})
+			bindings := replica.Bindings{{Incarnation: 1, Slots: 1}}
+			_, err = opened.MergeBindings(name, bindings, replica.SpareIncarnations{1})
 		}
 		if err == nil && rand.IntN(20_000) == 0 {
 			err = errors.Join(opened.SaveBindings(), n.storage.Sync(b.Context()))
@@ -143,8 +144,8 @@ func (n *benchmarkNode) createVersion(b *testing.B, number int) secretVersion {
 	value := register.Value{Version: previous.Version + 1, CreatedAt: now}
 	value.Locations = register.GetHomeLocations(n.options.Map.GetPrimaries(version.key))
 	binary.BigEndian.PutUint64(value.WriteID[:], rand.Uint64())
-	decisions := append(previous.Decisions[max(0, len(previous.Decisions)-3):],
-		register.Decision{Tag: rand.Uint64(), Birth: now, Version: value.Version})
+	decisions := previous.Decisions[max(0, len(previous.Decisions)-3):]
+	decisions = append(decisions, register.Decision{Tag: rand.Uint64(), Birth: now, Version: value.Version})
 	version.proposal = register.Proposal{
 		Ballot:    register.Ballot{Time: now, Proposer: rand.Uint64()},
 		State:     register.State{Value: value, Decisions: decisions},

@@ -107,7 +107,8 @@ func (r *Replica) readItems(request *register.ReadRequest, memory *readMemory, i
 		}
 		if item.IsShare() {
 			memory.addShare(register.Share{
-				WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot, Data: item.Data, Digest: &item.Digests[item.Slot],
+				WriteID: item.WriteID, Stripe: item.Stripe, Slot: item.Slot,
+				Data: item.Data, Digest: &item.Digests[item.Slot],
 			})
 		}
 		if isHelper {

@@ -269,7 +269,8 @@ func TestCopyOfAConcurrentlyDeletedRecordIsErased(t *testing.T) {
 		f.disk.SetHook(func(operation storetest.Operation, path string) error {
 			if operation == storetest.OperationSync && strings.HasSuffix(path, ".log") && !isDeleted.Swap(true) {
 				// The output of compaction has the layout of its victim.
-				f.ciphertext = f.disk.ReadFiles()[path][erasedNumber*(erasureValueSize+store.ReadOverhead):][headerSize:][:len(f.ciphertext)]
+				const offset = erasedNumber*(erasureValueSize+store.ReadOverhead) + headerSize
+				f.ciphertext = f.disk.ReadFiles()[path][offset:][:len(f.ciphertext)]
 				return f.Delete(0, makeID(erasedNumber))
 			}
 			return nil

@@ -64,8 +64,8 @@ func (s *Store) VisitValues(ctx context.Context, table Table, options VisitOptio
 			worker.visit = options.GetWorkerVisitor(workerIndex)
 		}
 		workers.Go(func() (err error) {
-			for index := takenCount.Add(1) - 1; index < int64(len(segments)) && err == nil; index = takenCount.Add(1) - 1 {
-				err = worker.visitSegment(ctx, segments[index])
+			for count := takenCount.Add(1); count <= int64(len(segments)) && err == nil; count = takenCount.Add(1) {
+				err = worker.visitSegment(ctx, segments[count-1])
 			}
 			return err
 		})
