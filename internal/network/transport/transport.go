@@ -71,7 +71,7 @@ var defaultTimeouts = timeouts{
 	redialIdle:     30 * time.Second,
 }
 
-var clockOrigin = time.Now()
+var clockOrigin = func() time.Time { now := time.Now(); return now.Add(-time.Duration(now.UnixNano()) % (256 * time.Millisecond)) }()
 
 // readClock returns monotonic time. It reads one clock; time.Now reads two.
 func readClock() time.Duration { return time.Since(clockOrigin) }
