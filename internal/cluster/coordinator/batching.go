@@ -41,7 +41,7 @@ func getNoticeDelay(notice protocol.Request) time.Duration {
 // getBatchDelay returns the delay that every call accepts. Larger batches relieve
 // the congestion, which in turn shortens the delay.
 func (c *Coordinator) getBatchDelay() time.Duration {
-	return knobDelay(c.pool.GetCongestion())
+	return min(max(c.pool.GetCongestion()-congestionAllowance, 0)*batchDelayFactor, maxBatchDelay)
 }
 
 // assignSlack lets each call of a write's step wait until it would reach its node

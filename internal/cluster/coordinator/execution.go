@@ -135,13 +135,12 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, _ := message.request.(register.Call)
 	now := time.Duration(e.coordinator.getUptime())
-	wait := e.knobWait(message.slack)
-	expectedAt := now + wait + e.coordinator.routes[node.Group].limitRoundTrip(pool.GetPeerState(node).RoundTripTime, now)
+	expectedAt := now + message.slack + e.batchDelay + e.coordinator.routes[node.Group].limitRoundTrip(pool.GetPeerState(node).RoundTripTime, now)
 	times := e.selectTracker(call)
 	if times != nil {
 		times.ExpectReply(node, expectedAt)
 	}
-	pool.SendWithin(wait, node, uint8(messageType), message.body, func(body []byte, err error) {
+	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
 		reply := acquireReply(call)
 		defer releaseReply(call, reply)
 		isAliased, decodeErr := codec.DecodeAndReportAliasing(body, reply)

@@ -25,7 +25,7 @@ func getDeadlineTick(maxDelay time.Duration) tick {
 	for granularity*8 <= tickCount {
 		granularity *= 2
 	}
-	return tick((readClock()+min(maxDelay, 254*tickDuration))/tickDuration) / granularity * granularity
+	return (getCurrentTick() + tickCount) / granularity * granularity
 }
 
 // A delayedBatch names the frames that a stream holds at one time.

@@ -71,7 +71,7 @@ var defaultTimeouts = timeouts{
 	redialIdle:     30 * time.Second,
 }
 
-var clockOrigin = func() time.Time { now := time.Now(); return now.Add(-time.Duration(now.UnixNano()) % (256 * time.Millisecond)) }()
+var clockOrigin = time.Now()
 
 // readClock returns monotonic time. It reads one clock; time.Now reads two.
 func readClock() time.Duration { return time.Since(clockOrigin) }
