@@ -82,6 +82,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Congestion control](congestion-control.md)
 - [Batching messages, and backing up a missing share](batching.md)
 - [CPU per operation](cpu-per-operation.md)
+- [The cost of each message](message-cost.md)
 - [Huge pages](huge-pages.md)
 - [Overload that sustains itself](overload.md)
 - [Shedding load before callers time out](load-shedding.md)
