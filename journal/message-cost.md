@@ -14,14 +14,15 @@ The rack-loss benchmark was bound by CPU time: 120 nodes, 12 gateways and the de
 |Generator and collector|290||||||
 
 An operation had 52 messages, about 75 TCP segments and 104 context switches. A connection carries a packet each 15 ms,
-so nothing batches, and all code runs cold. No function has 3% of the time. Commit 7ea7d7d9 has the scripts in `exp/`.
+so nothing batches, and all code runs cold. No function of the project has 1% of the time. Commit 7ea7d7d9 has the scripts in `exp/`.
 
 ## Roofline
 
-A request and its reply cost about 90 µs before the handler: 50 in the kernel and the router, 20 in wake-ups, and 20 in
-the transport and TLS. With 168 messages in a put, an operation has 21 such pairs, or 1,900 µs: **9 cores at this rate**.
-Only the last 20 µs are code of this project and of `crypto/tls`, so no rewrite of the transport could save more than a
-twelfth of the whole. Fewer messages and fewer syncs can.
+A request and its reply cost about 90 µs before the handler: 48 in the kernel and the router, 24 in the transport
+and TLS, and an estimated 20 in wake-ups, whose rest belongs to syncs and timers.
+With 168 messages in a put, an operation has 21 such pairs, or 1,900 µs: **9 cores at this rate**.
+Only the 24 µs are code of this project and of `crypto/tls`, so no rewrite of the transport could save more than an
+eighth of the whole. Fewer messages and fewer syncs can.
 
 ## Each change
 
