@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 )
 
-const generationLabel = "sharevault generation v4\x00"
+const (
+	generationLabel = "sharevault generation v4\x00"
+	intentLabel     = "sharevault generation intent v4\x00"
+)
 
 // Target names what a [Revocation] ends.
 type Target [20]byte
@@ -75,11 +78,19 @@ func (s *Set) GetGeneration(role Subject) (generation uint64) {
 	return generation
 }
 
-// PlanGenerationRevocations returns the contents that revoke all login tokens of role. It repeats the revocations
-// of the earlier generations, because their writes may have been interrupted.
-func (s *Set) PlanGenerationRevocations(role Subject) (contents []Content) {
-	for generation := range s.GetGeneration(role) + 1 {
-		contents = append(contents, GetGenerationRevocation(role, generation).CreateContent())
+// getGenerationIntent ends no credential. It is durable before any copy holds the revocation of generation.
+func getGenerationIntent(role Subject, generation uint64) Revocation {
+	return Revocation{Target: CreateTarget(intentLabel, binary.AppendUvarint(role[:], generation))}
+}
+
+// PlanGenerationRevocations returns the contents that revoke all login tokens of role. The write of intents must
+// succeed before that of revocations starts: a gateway can find an interrupted revocation that the next operator's
+// read misses, and issue tokens of the next generation. Both lists repeat the earlier generations.
+func (s *Set) PlanGenerationRevocations(role Subject) (intents, revocations []Content) {
+	for generation, isLast := uint64(0), false; !isLast; generation++ {
+		intent, revocation := getGenerationIntent(role, generation), GetGenerationRevocation(role, generation)
+		intents, revocations = append(intents, intent.CreateContent()), append(revocations, revocation.CreateContent())
+		isLast = !s.IsRevoked(intent, revocation)
 	}
-	return contents
+	return intents, revocations
 }

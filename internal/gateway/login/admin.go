@@ -31,12 +31,13 @@ func (a Admin) SetRole(ctx context.Context, role Role) (Role, error) {
 	if err := role.ValidateFields(); err != nil {
 		return Role{}, err
 	}
-	content := signedset.Content{Key: getRoleKey(role.Name), Version: 1}
+	// The read can miss an interrupted change, which would outrank this one with an equal version.
+	content := signedset.Content{Key: getRoleKey(role.Name), Version: uint64(max(time.Now().UnixMilli(), 1))}
 	set, err := a.Registry.ChangeEntries(ctx, func(set *signedset.Set) ([]signedset.Content, error) {
 		var contents []signedset.Content
 		_, _ = rand.Read(role.ID[:]) // crypto/rand.Read never returns an error.
 		if entry := set.GetEntry(content.Key); entry != nil {
-			content.Version = entry.Version + 1
+			content.Version = max(content.Version, entry.Version+1)
 			if previous := decodeRole(entry); previous != nil && set.IsRevoked(previous.ID.getRevocation()) {
 				contents = append(contents, previous.ID.getRevocation().CreateContent())
 			} else if previous != nil {
@@ -74,12 +75,13 @@ func (a Admin) DeleteRole(ctx context.Context, name string) error {
 
 // RevokeRoleTokens revokes every token of the role that was issued before the call.
 func (a Admin) RevokeRoleTokens(ctx context.Context, name string) error {
-	_, err := a.Registry.ChangeEntries(ctx, func(set *signedset.Set) ([]signedset.Content, error) {
+	_, err := a.Registry.ChangeEntriesInOrder(ctx, func(set *signedset.Set) ([][]signedset.Content, error) {
 		key := getRoleKey(name)
 		if findRole(set, key) == nil {
 			return nil, ErrNoRole
 		}
-		return set.PlanGenerationRevocations(key.Subject), nil
+		intents, revocations := set.PlanGenerationRevocations(key.Subject)
+		return [][]signedset.Content{intents, revocations}, nil
 	})
 	return err
 }

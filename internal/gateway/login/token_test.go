@@ -228,8 +228,9 @@ func TestGatewayCannotWriteARoleOrASecretID(t *testing.T) {
 		replica := f.OpenRegistry(f.IssueCredentials(tokentest.Gateway), 0).Store.OpenSignedSet()
 		_, err := replica.ReadEntries(t.Context())
 		require.NoError(t, err)
+		roleKey := getRoleKey(f.role.Name)
 		for _, content := range []signedset.Content{
-			{Key: getRoleKey(f.role.Name), Version: 2, Payload: codec.Encode(&f.role)},
+			{Key: roleKey, Version: replica.GetEntry(roleKey).Version + 1, Payload: codec.Encode(&f.role)},
 			{Key: getSecretIDKey(generateSecretID()), Version: 1, Payload: codec.Encode(&f.secretID)},
 		} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -171,7 +171,10 @@ func (s *Service) checkSession(verified *session, now time.Time) (result verdict
 		if s.replica.MayBeRevoked(own.Peer, own.Certificate) {
 			return result, token.ErrUnavailable
 		}
-		return result, errRevoked
+		// The list may have become current between the two calls.
+		if s.replica.MayBeRevoked(signer.peer, signer.certificate) {
+			return result, errRevoked
+		}
 	}
 	role := s.getRole(verified.roleKey)
 	if role == nil || role.ID != verified.roleID || !mayIssue(&signer.peer, role) {

@@ -117,15 +117,20 @@ func (r Registry) RevokeToken(ctx context.Context, accessor string) (Record, err
 // RevokeAllTokens revokes each token that was created, or has logged in, before the call. It does not read the
 // table of an earlier release, so it also discards one that is lost or no longer verifies.
 func (r Registry) RevokeAllTokens(ctx context.Context) error {
-	_, err := r.ChangeEntries(ctx, func(set *signedset.Set) ([]signedset.Content, error) {
+	_, err := r.ChangeEntriesInOrder(ctx, func(set *signedset.Set) ([][]signedset.Content, error) {
 		contents := []signedset.Content{{Key: migrationKey, Version: versionDiscarded}}
 		for _, entry := range set.ListEntries(signedset.KindToken) {
 			contents = append(contents, createRevocation(entry.Content))
 		}
+		var generationRevocations []signedset.Content
 		for _, role := range set.ListEntries(signedset.KindRole) {
-			contents = append(contents, set.PlanGenerationRevocations(role.Subject)...)
+			intents, revocations := set.PlanGenerationRevocations(role.Subject)
+			contents, generationRevocations = append(contents, intents...), append(generationRevocations, revocations...)
 		}
-		return contents, nil
+		if len(generationRevocations) == 0 {
+			return [][]signedset.Content{contents}, nil
+		}
+		return [][]signedset.Content{contents, generationRevocations}, nil
 	})
 	return err
 }

@@ -90,6 +90,16 @@ func (r Registry) ReadEntries(ctx context.Context) (*signedset.Set, error) {
 func (r Registry) ChangeEntries(
 	ctx context.Context, planContents func(*signedset.Set) ([]signedset.Content, error),
 ) (*signedset.Set, error) {
+	return r.ChangeEntriesInOrder(ctx, func(set *signedset.Set) ([][]signedset.Content, error) {
+		contents, err := planContents(set)
+		return [][]signedset.Content{contents}, err
+	})
+}
+
+// ChangeEntriesInOrder is [Registry.ChangeEntries] with several writes, each after the success of the previous one.
+func (r Registry) ChangeEntriesInOrder(
+	ctx context.Context, planWrites func(*signedset.Set) ([][]signedset.Content, error),
+) (*signedset.Set, error) {
 	replica, err := r.openAsOperator()
 	if err != nil {
 		return nil, err
@@ -99,11 +109,16 @@ func (r Registry) ChangeEntries(
 	if _, err := readEntries(ctx, replica); err != nil {
 		return nil, err
 	}
-	contents, err := planContents(replica.Set)
+	writes, err := planWrites(replica.Set)
 	if err != nil {
 		return nil, err
 	}
-	return replica.Set, writeContents(ctx, replica, contents...)
+	for _, contents := range writes {
+		if err := writeContents(ctx, replica, contents...); err != nil {
+			return nil, err
+		}
+	}
+	return replica.Set, nil
 }
 
 // view holds all tokens after a read.

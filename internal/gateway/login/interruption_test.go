@@ -1,0 +1,98 @@
+package login
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
+	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/gateway/token"
+	"github.com/wayward-custody/sharevault/internal/gateway/token/tokentest"
+)
+
+// interruptChange runs change as an operator whose write of subject reaches only site 0.
+func (f *fixture) interruptChange(subject signedset.Subject, change func(context.Context, Admin) error) {
+	f.t.Helper()
+	credentials := f.IssueCredentials(tokentest.Operator)
+	options := f.CreateOptions(credentials, 0)
+	callNode := options.Call
+	options.Call = func(
+		ctx context.Context, node placement.NodeID, request *signedset.Request, reply *signedset.Reply,
+	) error {
+		if node.Group != 0 && bytes.Contains(codec.Encode(request), subject[:]) {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return callNode(ctx, node, request, reply)
+	}
+	ctx, cancel := context.WithTimeout(f.t.Context(), 200*time.Millisecond)
+	defer cancel()
+	err := change(ctx, Admin{token.Registry{Store: tokentest.Store{Options: options}, Credentials: credentials}})
+	require.ErrorIs(f.t, err, client.ErrIndeterminate)
+}
+
+func TestInterruptedRoleChangeDoesNotReplaceALaterOne(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		// Of two entries with one version, the one with the longer grant would win.
+		wide := f.role
+		wide.Rights = parseRights(t, "read+write+delete:*")
+		f.interruptChange(getRoleKey(wide.Name).Subject, func(ctx context.Context, admin Admin) error {
+			_, err := admin.SetRole(ctx, wide)
+			return err
+		})
+		f.IsolateSites(0)
+		narrow := f.setRole(Role{Name: wide.Name, Method: MethodAppRole, Rights: parseRights(t, "read:a")})
+		f.IsolateSites()
+		require.Equal(t, narrow.Rights.String(), f.logIn(f.startGateway(0)).Rights.String())
+	})
+}
+
+func TestInterruptedCreationDoesNotRestoreADeletedRole(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		// The random IDs would order two entries with one version, so half of the roles would return.
+		for _, name := range "abcdefghijkl" {
+			role := f.role
+			role.Name = string(name)
+			f.interruptChange(getRoleKey(role.Name).Subject, func(ctx context.Context, admin Admin) error {
+				_, err := admin.SetRole(ctx, role)
+				return err
+			})
+			f.IsolateSites(0)
+			f.setRole(role)
+			require.NoError(t, f.admin.DeleteRole(t.Context(), role.Name))
+			f.IsolateSites()
+		}
+		gateway := f.startGateway(0)
+		f.logIn(gateway)
+		require.Equal(t, []string{f.role.Name}, gateway.ListRoleNames())
+	})
+}
+
+func TestRevocationOfAllTokensCoversThoseAfterAnInterruptedOne(t *testing.T) {
+	for name, revokeTokens := range map[string]func(context.Context, Admin) error{
+		"one role":  func(ctx context.Context, admin Admin) error { return admin.RevokeRoleTokens(ctx, "app") },
+		"all roles": func(ctx context.Context, admin Admin) error { return admin.Registry.RevokeAllTokens(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+				gateway := f.startGateway(0)
+				first := f.logIn(gateway)
+				revocation := signedset.GetGenerationRevocation(getRoleKey(f.role.Name).Subject, 0)
+				f.interruptChange(revocation.CreateContent().Subject, revokeTokens)
+				second := f.logIn(gateway)
+				f.requireVerdict(gateway, first.Text, token.ErrUnknown)
+				f.IsolateSites(0)
+				require.NoError(t, revokeTokens(t.Context(), f.admin))
+				f.IsolateSites()
+				f.requireVerdict(f.startGateway(3), second.Text, token.ErrUnknown)
+				f.requireVerdict(f.startGateway(0), f.logIn(f.startGateway(3)).Text, nil)
+			})
+		})
+	}
+}
