@@ -118,6 +118,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens, getHTTPSCertificate: getCertificate,
 	}
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), logins, readiness.accessLog, maxInFlightCount)
+	handler.CertificateName = credentials.GetPeer().Name
 	handler.EnableLogins(logins)
 	collectUsage := func() metrics.UsageCounts {
 		return handler.GetMeter().CollectCounts(logins.ListRoleNames(), tokens.ListNames())

@@ -73,6 +73,9 @@ func (e *exchange) completeRecord(outcome string, status int, omittedCount int64
 	record := &e.record
 	record.Time, record.Outcome, record.Status, record.OmittedCount = time.Now().UTC(), outcome, status, omittedCount
 	record.Accessor, record.TokenName, record.Path = e.token.Accessor, e.token.Name, e.path
+	if record.Gateway = ""; outcome == outcomeStarted {
+		record.Gateway = e.CertificateName
+	}
 	return record
 }
 

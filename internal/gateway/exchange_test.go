@@ -62,6 +62,7 @@ func TestEachOperationNeedsItsRight(t *testing.T) {
 
 func TestAccessLogRecordsEveryOutcome(t *testing.T) {
 	handler, log := newRestrictedHandler(t, "read+write:app")
+	handler.CertificateName = "gateway-0"
 	sendRequest(handler, "PUT", "secret/data/app/a", testBody)
 	response := sendRequest(handler, "GET", "secret/data/app/a", "")
 	sendRequest(handler, "DELETE", "secret/data/app/a", "")
@@ -80,6 +81,9 @@ func TestAccessLogRecordsEveryOutcome(t *testing.T) {
 	}
 	var actual []string
 	for _, r := range log.Records {
+		if (r.Gateway == handler.CertificateName) != (r.Outcome == outcomeStarted) {
+			t.Errorf("record with the outcome %s has the gateway %q", r.Outcome, r.Gateway)
+		}
 		actual = append(actual, fmt.Sprintf("%s %s %s %s %s %d %d", r.Accessor, r.TokenName, r.Operation, r.Path, r.Outcome, r.Status, r.Version))
 	}
 	if !slices.Equal(actual, expected) {

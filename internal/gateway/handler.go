@@ -50,6 +50,9 @@ type AccessLog interface {
 
 // Handler is the [http.Handler] of the API.
 type Handler struct {
+	// CertificateName is the name under which the nodes log the reads of store. Set it before the first request.
+	CertificateName string
+
 	store            Store
 	tokens           TokenVerifier
 	log              AccessLog

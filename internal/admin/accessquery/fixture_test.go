@@ -107,19 +107,24 @@ func (f *fixture) sendTerm() {
 	}))
 }
 
-// logRequest writes a file with one read of testPath to the access log of the gateway.
+// logRequest writes a file with one record of a read of testPath to the access log of the gateway.
 func (f *fixture) logRequest(tokenName, outcome string) {
 	log, err := accesslog.Open(filepath.Join(f.directory, "access"), 0, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, err)
-	require.NoError(f.t, log.Append(&accesslog.Record{
+	record := &accesslog.Record{
 		Time: time.Now().UTC(), Request: fmt.Sprint(time.Now(), tokenName), RemoteAddress: "192.0.2.1:50000",
 		TokenName: tokenName, Operation: "read", Path: testPath, Outcome: outcome,
-	}))
+	}
+	if outcome == "started" {
+		record.Gateway = "gateway-0"
+	}
+	require.NoError(f.t, log.Append(record))
 	require.NoError(f.t, log.Close())
 }
 
 func (f *fixture) readThroughGateway(tokenName string) {
 	f.sendShares("gateway-0", testPath)
+	f.logRequest(tokenName, "started")
 	f.logRequest(tokenName, "success")
 }
 

@@ -23,6 +23,9 @@ const (
 	matchMargin = 45 * time.Second
 	// recordDelay bounds the time by which the time of a [readlog.Read] is late.
 	recordDelay = 2 * time.Second
+	// maxShareLag bounds the time by which the record of a share follows that of the outcome of its request. It adds
+	// the clock skew that the audit permits.
+	maxShareLag = recordDelay + 5*time.Second
 	// gatewayPrefix starts the name of each certificate that `init` issues to a gateway.
 	gatewayPrefix = "gateway-"
 )
@@ -157,27 +160,48 @@ func hasTimeNear(sortedTimes []time.Time, target time.Time) bool {
 	return index < len(sortedTimes) && !sortedTimes[index].After(target.Add(matchMargin))
 }
 
+// listRequestTimes returns the sorted times of records by the name of their gateway. It omits the requests without
+// a start, which have not reached the nodes.
+func listRequestTimes(records []accesslog.Record) map[string][]time.Time {
+	gatewaysByRequest, timesByGateway := map[string]string{}, map[string][]time.Time{}
+	for _, record := range records {
+		if record.Gateway != "" {
+			gatewaysByRequest[record.Request] = record.Gateway
+		}
+	}
+	for _, record := range records {
+		if gateway, hasStart := gatewaysByRequest[record.Request]; hasStart {
+			timesByGateway[gateway] = append(timesByGateway[gateway], record.Time)
+		}
+	}
+	for _, times := range timesByGateway {
+		slices.SortFunc(times, time.Time.Compare)
+	}
+	return timesByGateway
+}
+
+// hasRequestFor reports whether one of a gateway's sortedTimes can have caused a share at sentAt. A share after
+// the last of them shows that the log was copied too early.
+func hasRequestFor(sortedTimes []time.Time, sentAt time.Time) bool {
+	return hasTimeNear(sortedTimes, sentAt) && sentAt.Sub(sortedTimes[len(sortedTimes)-1]) <= maxShareLag
+}
+
 // checkGatewayReads reports the shares whose reader the evidence does not name: those for a gateway without a
 // record of a request, and terms without a share for any named reader. records holds all operations on the path.
 func (r *Report) checkGatewayReads(reads []nodeRead, records []accesslog.Record) {
-	var requestTimes, namedTimes []time.Time
-	for _, record := range records {
-		// A request that is refused before it reaches the nodes explains no share.
-		if record.Command == "" && record.Outcome != "denied" && record.Outcome != "rate-limited" {
-			requestTimes = append(requestTimes, record.Time)
-		}
-	}
+	var namedTimes []time.Time
 	for _, read := range reads {
 		if !read.Reader.IsDegraded {
 			namedTimes = append(namedTimes, read.Time)
 		}
 	}
-	slices.SortFunc(requestTimes, time.Time.Compare)
 	slices.SortFunc(namedTimes, time.Time.Compare)
-	unexplained := map[readlog.Reader]Period{}
+	timesByGateway, unexplained := listRequestTimes(records), map[readlog.Reader]Period{}
 	for _, read := range reads {
+		requestTimes := timesByGateway[read.Reader.Name]
+		isGateway := requestTimes != nil || strings.HasPrefix(read.Reader.Name, gatewayPrefix)
 		isUnexplained := read.Reader.IsDegraded && !hasTimeNear(namedTimes, read.Time) ||
-			strings.HasPrefix(read.Reader.Name, gatewayPrefix) && !hasTimeNear(requestTimes, read.Time)
+			isGateway && !hasRequestFor(requestTimes, read.Time)
 		if period := unexplained[read.Reader]; isUnexplained && r.includesRead(&read) {
 			period.addTime(read.Time)
 			unexplained[read.Reader] = period

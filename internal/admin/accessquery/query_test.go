@@ -171,3 +171,20 @@ func TestOneSiteAndThreeRacksHideNoRead(t *testing.T) {
 	require.True(t, canHideRead([]int{1, 10, 1, 2, 1}))
 	require.True(t, canHideRead([]int{2, 2, 0, 2, 2}))
 }
+
+func TestRequestAtOneGatewayExplainsNoShareOfAnother(t *testing.T) {
+	runWithLogs(t, func(t *testing.T, f *fixture) {
+		f.readThroughGateway("billing")
+		f.sendShares("gateway-1", testPath)
+		f.requireGap(f.startedAt, "gateway-1 has received shares without a record")
+	})
+}
+
+func TestCopyOfAnAccessLogThatPrecedesAReadIsAGap(t *testing.T) {
+	runWithLogs(t, func(t *testing.T, f *fixture) {
+		f.readThroughGateway("billing")
+		time.Sleep(10 * time.Second)
+		f.sendShares("gateway-0", testPath)
+		f.requireGap(f.startedAt, "gateway-0 has received shares without a record")
+	})
+}

@@ -19,6 +19,8 @@ type Record struct {
 	Command     string `json:"command,omitempty"`
 	User        string `json:"user,omitempty"`
 	Certificate string `json:"certificate,omitempty"`
+	// Gateway is the name in the gateway's certificate. Only the record of a start has it.
+	Gateway string `json:"gateway,omitempty"`
 	// Accessor and TokenName are empty if the token is unknown.
 	Accessor  string `json:"accessor,omitempty"`
 	TokenName string `json:"token_name,omitempty"`
@@ -43,6 +45,7 @@ func (r *Record) appendLine(line []byte) []byte {
 	line = appendOptionalString(line, `,"command":`, r.Command)
 	line = appendOptionalString(line, `,"user":`, r.User)
 	line = appendOptionalString(line, `,"certificate":`, r.Certificate)
+	line = appendOptionalString(line, `,"gateway":`, r.Gateway)
 	line = appendOptionalString(line, `,"accessor":`, r.Accessor)
 	line = appendOptionalString(line, `,"token_name":`, r.TokenName)
 	line = appendOptionalString(line, `,"subject":`, r.Subject)
