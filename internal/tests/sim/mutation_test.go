@@ -127,8 +127,9 @@ func TestMutationsAreCaught(t *testing.T) {
 	if err != nil {
 		t.Fatalf("-mutations: %v", err)
 	}
-	// A search uses every CPU, but the build before it only a few.
-	searches := make(chan struct{}, (runtime.GOMAXPROCS(0)+7)/8)
+	// Each thread of a search runs at least one seed, although the first few catch most mutations.
+	const searchThreadCount = 4
+	searches := make(chan struct{}, (runtime.GOMAXPROCS(0)+searchThreadCount-1)/searchThreadCount)
 	for _, mutation := range mutations {
 		if !selection.MatchString(mutation.name) {
 			continue
@@ -140,7 +141,9 @@ func TestMutationsAreCaught(t *testing.T) {
 			arguments, failurePattern := planSearch(mutation.name, mutation.expected)
 			overlay := writeOverlay(t, mutation.replacements)
 			arguments = append([]string{"test", "-overlay", overlay, "-vet=off", "-timeout", "0"}, arguments...)
-			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+			command := exec.CommandContext(t.Context(), "go", arguments...)
+			command.Env = append(command.Environ(), fmt.Sprint("GOMAXPROCS=", searchThreadCount))
+			output, _ := command.CombinedOutput()
 			if failure := regexp.MustCompile(failurePattern).Find(output); failure != nil {
 				t.Logf("%s", failure)
 			} else {

@@ -111,9 +111,11 @@ func (c *checker) checkDelta(dealer *endpoint, m *machine, request *refresh.Deal
 		c.addWrite(&writeRecord{id: header.WriteID, path: previous.path, value: previous.value, secret: previous.secret, split: new(sharing.Split), previous: previous})
 	}
 	sum, split := bytes.Clone(previous.split.Items[header.Stripe][header.Slot]), c.writes[header.WriteID].split
-	if sharing.AddDelta(sum, request.Delta); request.IsRestored() {
+	if request.IsRestored() {
 		sum = bytes.Clone(request.Delta) // A read of that stripe checks it.
 		c.world.counters[counterRestoredItems]++
+	} else if err := sharing.AddDelta(sum, request.Delta); err != nil {
+		sum = nil // The holder must refuse a delta of a false size, so no stored item matches.
 	}
 	split.Items[header.Stripe][header.Slot] = sum
 	split.Digests[header.Stripe][header.Slot] = sharing.HashItem(header.WriteID, int(header.Stripe), header.Slot, sum)
