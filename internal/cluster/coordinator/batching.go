@@ -28,7 +28,8 @@ const (
 // Queues then differ far more between nodes, and a hedge or a spare adds load and joins another queue.
 func scaleByCongestion(delay, batchDelay time.Duration) time.Duration {
 	const maxFactor, fullBatchDelay = 3, 4 * time.Millisecond
-	return delay + (maxFactor-1)*delay*min(batchDelay, fullBatchDelay)/fullBatchDelay
+	factor := 1 + (maxFactor-1)*min(float64(batchDelay)/float64(fullBatchDelay), 1)
+	return time.Duration(factor * float64(delay))
 }
 
 func getNoticeDelay(notice protocol.Request) time.Duration {
