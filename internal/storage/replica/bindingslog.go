@@ -145,13 +145,18 @@ func (r *Replica) loadBindings() error {
 		l.firstNumber, l.nextNumber = numbers[0], numbers[len(numbers)-1]+1
 		isDamaged = isDamaged || l.nextNumber-l.firstNumber != uint64(len(numbers))
 	}
+	var corruptNumbers []uint64
 	for index := 0; index < len(numbers) && err == nil; index++ {
 		if err = r.loadBindingLogRecord(numbers[index]); errors.Is(err, store.ErrCorrupt) {
-			isDamaged, err = true, r.Storage.Delete(TableBindings, getBindingLogID(numbers[index]))
+			isDamaged, corruptNumbers, err = true, append(corruptNumbers, numbers[index]), nil
 		}
 	}
-	if isDamaged {
-		r.leases.record.closedNumber = 0
+	// The open lease must reach the disk before a deletion or a compaction removes the evidence.
+	if isDamaged && err == nil {
+		err = r.SetClosedLease(0)
+	}
+	for index := 0; index < len(corruptNumbers) && err == nil; index++ {
+		err = r.Storage.Delete(TableBindings, getBindingLogID(corruptNumbers[index]))
 	}
 	return err
 }

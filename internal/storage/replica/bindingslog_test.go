@@ -176,7 +176,7 @@ func TestBindingsThatTheStoreRefusedAreSavedLater(t *testing.T) {
 	f.verifyBindings()
 }
 
-func TestLostRecordOfBindingsReopensTheLeaseUntilItIsRewritten(t *testing.T) {
+func TestLostRecordOfBindingsReopensTheLeaseUntilItIsRewrittenAndClosed(t *testing.T) {
 	f := newBindingsFixture(t)
 	require.NoError(t, f.MergeLeases(replica.Leases{{{Number: 5}}}, 0))
 	require.NoError(t, f.SetClosedLease(5))
@@ -192,8 +192,46 @@ func TestLostRecordOfBindingsReopensTheLeaseUntilItIsRewritten(t *testing.T) {
 	require.False(t, isClosed)
 
 	require.NoError(t, f.compactBindings())
+	require.NoError(t, reopened.SetClosedLease(5))
 	_, isClosed = f.verifyBindings().GetOwnLease()
 	require.True(t, isClosed)
+}
+
+// corruptingStorage reports the record with corruptID as corrupt while it exists.
+type corruptingStorage struct {
+	replica.Storage
+	corruptID store.ID
+}
+
+func (s corruptingStorage) Get(table store.Table, id store.ID) ([]byte, error) {
+	if id == s.corruptID && s.Has(table, id) {
+		return nil, store.ErrCorrupt
+	}
+	return s.Storage.Get(table, id)
+}
+
+func TestLeaseStaysOpenAcrossRestartsAfterACorruptRecordOfBindings(t *testing.T) {
+	for corruptNumber := range byte(3) {
+		f := newBindingsFixture(t)
+		require.NoError(t, f.MergeLeases(replica.Leases{{{Number: 5}}}, 0))
+		require.NoError(t, f.SetClosedLease(5))
+		for _, path := range []string{"a", "b", "c"} {
+			f.overwriteSecret(path)
+			f.addBinding(path, 0, 1)
+			require.NoError(t, f.SaveBindings())
+		}
+		options := f.Options
+		options.Storage = corruptingStorage{f.Storage, getLogID(corruptNumber)}
+		for startIndex := range 3 {
+			reopened, err := replica.Open(options)
+			require.NoError(t, err)
+			require.Equal(t, 2, reopened.CountBindings())
+			_, isClosed := reopened.GetOwnLease()
+			require.False(t, isClosed, "start %d after the corruption of record %d", startIndex, corruptNumber)
+			require.NoError(t, reopened.CompactBindings(func() error { return nil }))
+			options.Storage = f.Storage
+		}
+	}
 }
 
 func TestLaterFormatOfBindingsIsRefused(t *testing.T) {
