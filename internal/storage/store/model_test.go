@@ -149,6 +149,21 @@ func (m *model) runLifetime(s *store.Store, fs *storetest.FS, random *rand.Rand)
 	return crash(), err
 }
 
+// checkErasure frees the disk, waits for two erasure delays, and then requires the disk to hold no obsolete value.
+func checkErasure(fs *storetest.FS, delay time.Duration) error {
+	fs.SetFull(false)
+	time.Sleep(2 * delay)
+	s, err := store.OpenReadOnly(makeOptions(fs.CopyDurableState()))
+	if err != nil {
+		return err
+	}
+	valueCount, err := store.CountUnerasedValues(s)
+	if valueCount > 0 {
+		err = fmt.Errorf("%d obsolete values are on the disk, expected 0", valueCount)
+	}
+	return errors.Join(err, s.Close())
+}
+
 // checkModel runs one seed. It must run in a synctest bubble.
 func checkModel(ctx context.Context, seed uint64, wrapFS func(store.FS) store.FS) error {
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -164,6 +179,12 @@ func checkModel(ctx context.Context, seed uint64, wrapFS func(store.FS) store.FS
 		recovered, err := readState(s)
 		if err == nil {
 			err = errors.Join(expected.checkRecovery(recovered), s.Scrub(ctx, 0, nil))
+		}
+		if damagedCount := s.GetStatistics().DamagedRecordCount; damagedCount > 0 {
+			err = fmt.Errorf("%w: DamagedRecordCount = %d, expected 0", errModelMismatch, damagedCount)
+		}
+		if err == nil && lifetime%4 == 3 {
+			err = checkErasure(fs, options.ErasureDelay)
 		}
 		if err == nil {
 			expected = &model{states: []modelState{recovered}}
