@@ -35,6 +35,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [On-demand repair](repair-on-demand.md)
 - [The default pace of repair](repair-pace.md)
 - [Repair and catch-up at full size](repair-speed.md)
+- [A rack's repair in 30 seconds](repair-30-seconds.md)
 - [Repair on cold disks and shared processors](repair-cold-disk.md)
 - [What status reports about repair](repair-status.md)
 - [Spares that last](spares.md)

@@ -1,0 +1,98 @@
+# A rack's repair in 30 seconds
+
+## Problem
+
+A full node has 1.87 million items. Their repair took 99 to 125 s on separate machines and 55 s on one, at 250 µs and
+6,100 B for each item. The targets are 30 s, 70 µs and 1,400 B, without delaying reads. Commit 66d0846 had reached 20 s
+([not-shipped/repair-per-item.md](not-shipped/repair-per-item.md)), but its scheduler no longer exists, so its changes were
+written again where a profile still asked for them.
+
+## Roofline
+
+|Resource|Need for one item|Sum|A full node|
+|-|-|-|-|
+|CPU|3 helpers × 4 (lookup, `pread`, decryption, 2 masks, log digest); target 6; the owner's record 2.5; 9 bindings × 1; 1,300 B × 4 ns in seal, TLS and socket; log and store 3|38 µs|8 s on each of 9 members|
+|Network|3 terms × (220 + 15), digests 120 + 2 × 16, 3 orders × 47, 8 claims × 36|1,290 B|2.4 GB|
+|Disk, written|Item 420, log 300, bindings 9 × 22|920 B|0.2 GB on each member|
+|Policy|Detection 0.7 s, delay 2 s||2.7 s|
+
+## Each change
+
+`bench-repair --secrets 400000 --processors 1 --read-rate 20 --write-rate 5 --budget 100000000000`, on 6 cores of a machine at
+load averages of 100 to 190, one run each. **Such runs vary by a quarter**, so the shares of the profile say more than the totals.
+
+|State|µs|Bytes|In the profile|
+|-|-|-|-|
+|Before|173|6,014||
+|Compact items alone|134|1,677||
+|Bindings and vacancies in memory, digests from one helper, one repair ID for each batch, batched reads, 1,024 keys in a step|89|1,453|Helpers 26, claims 18, owner and target 17, margins 11, transport 12, garbage collection 6|
+|Short log records, each batch allocated once, one hash for each claim transcript||1,343|Helpers 24, claims 19, owner and target 17, margins 10, garbage collection 4|
+
+The changes of the third row were not measured apart again; 66d0846's entry has each one. The profile is now flat.
+
+- **Bindings** use the store's existing table, under IDs that end in `bindings`, because all 8 tables are taken. That also keeps
+  the scrub's handling of damage. A binding can be in memory before it is durable, as it could be in the store's queue; the lease
+  stays open until it is saved.
+- **Exceptions by key.** A member skipped its record read only if no key of the section had a writer's spare. The benchmark hides
+  that, because its seeded writes have none. After any absence most sections have one, and each item would cost 12 more reads.
+  Found by reading, not measured.
+
+## The start
+
+The delay of 10.7 s must outlast a restart, and would be 107 s at ten times the size. A machine that ignores 4 connection requests now
+gets the delay of 2 s that several absences already had. 66d0846 ended the delay at once. The floor of 2 s costs 1 s, but a small
+node, a configured delay and every test behave as before, and the scan lists its keys meanwhile.
+
+## The pace
+
+The default is a fixed rate that takes 21 s, whatever the number of processors. I did not port the probes that 66d0846 used to find
+idle capacity: they gained 1.2 to 1.4 times there, the target needs no more speed, and reads outrank it. The gate already lets requests
+go first. A node above 3.2 million records keeps the rate of that size, because the CPU time of an item is the same.
+
+## What delays reads on a small node
+
+In the rack-loss benchmark a node has 7,000 items, and fixed costs exceed their repair. Profiles of the 9 survivors showed:
+
+|Cost|Was|Now|
+|-|-|-|
+|SHA-256 of every key range, for each of 17 comparisons at the start of an epoch|0.3 CPU-s, and outside the gate|Cached, and in slices|
+|50 handshakes on each member for its first lease|0.5 CPU-s, all at once|Spread over 1.5 s of the delay|
+|Steps of 80 keys|330 µs for each item|Steps 4 times as large; not measured again|
+|Listing 65,536 buckets, twice|0.3 CPU-s|Empty ranges are skipped|
+|Renewal of any backlog at 500 a second, 18 CPU-ms each|Up to 9 cores for one group|10 minutes for a backlog, and at least 50 a second in the cluster|
+
+Reading also found a scan of all keys outside the gate, at each death after any group's recovery, and a sort of all writes.
+The effect of these changes on the clients' p99 is **not measured**: my one run of that benchmark was saturated by 70 s of steal
+(215 ms quiet, 224 in repair).
+
+## Results
+
+On an idle machine with 32 vCPUs and tmpfs, under the group's part of the design load. [The benchmark page](../docs/benchmarks-repair.md) has all figures.
+
+|Run|Last item, s|µs|Bytes|Read p99 in the site, quiet and while rebuilding, ms|
+|-|-|-|-|-|
+|Full, 4 processors, three runs|24.9, 24.9, 24.9|102, 96, 97|1,320|2.1 to 2.4; 3.9 to 6.6|
+|Full, 1 processor, one earlier run|24.8|73|1,321|Unknown; 7.3|
+|4 times the size, 4 processors|77.6|100|1,323|2.0; 5.8|
+
+**The CPU target is missed.** With one processor the profile has helpers 21 µs, claims 16, owner and target 14, margins 8, listing 3, and seal and open 4.
+With four, the samples of the scheduler triple and those of the sockets grow by half. The figure also includes the degraded reads, and the dials of the benchmark's
+590 absent nodes beyond their quiet rate. The 2 to 4 ms that repair adds inside the site are about 5% of a client's p99, for the reads that ask a damaged group.
+
+The first series had no valid quiet figures: the path index and the compaction of the seeded segments outlasted the start, and the subtracted load
+gave -10 µs for an item. The benchmark now waits until the group is idle. The run with one processor precedes that, so its 73 µs may be too low.
+The benchmark's hard links to the seeded segments also became wrong once the store erased items in place.
+
+A model tester found that a lost record of bindings reopened the lease only in memory, so a second start trusted the disk (fixed in 75caa46).
+
+## Not built
+
+|Option|Reason|
+|-|-|
+|Margins from the scan of repair|It would save 4 to 8 µs, after the last item. The two scans have different bases, and one continues across epochs|
+|Pooled buffers for all sealed messages|Written, then dropped unmeasured: 60 buffers of the largest size would stay live, on a node that is above its memory target|
+|Half of the processors for the gate, instead of all but one|No run showed a need, and a replacement would be slower|
+|Returns at 5 times their arrival rate|The present steps already allow about 18 a second for each of 400 owners, which is 5 times the design load. A limit would change nothing there. Their cost is 27 single `describe` calls and a ballot for each stripe|
+
+A repair allocates about 10 KB for each item, so a full node collects twice a second. I suspect those collections of the remaining tail
+inside the site, but did not test it.
