@@ -113,6 +113,14 @@ func inspectNode(
 	if !clusterMap.HasGroup(node.Group) || clusterMap.IsRemoved(node.Group) {
 		return nil, fmt.Errorf("%w: the cluster map has no group %d", ErrConflict, node.Group)
 	}
+	// The certificate may name a planned group whose index a group of another site has taken since.
+	groups := listGroups(clusterMap, provisioner.JoinRights.CoversGroup)
+	for _, group := range groups {
+		if clusterMap.GetSite(group) != clusterMap.GetSite(node.Group) {
+			return nil, fmt.Errorf("%w: %v covers the groups %d and %d of different sites; issue it again",
+				ErrDenied, provisioner, node.Group, group)
+		}
+	}
 	survey := revocation.SurveyNodes(ctx, pool, clusterMap, node, nil)
 	if err := survey.CheckMajority(); err != nil {
 		return nil, fmt.Errorf("%w: %w; the nodes also refuse a revoked certificate", ErrUnavailable, err)
@@ -131,7 +139,7 @@ func inspectNode(
 		return nil, fmt.Errorf("%w: the group of node %v knows incarnation %d, but the nodes proved only %d; "+
 			"repeat the command, or replace the node as an operator", ErrConflict, node, known, incarnation-1)
 	}
-	witnesses, groups := state.listWitnesses(node.Group), listGroups(clusterMap, provisioner.JoinRights.CoversGroup)
+	witnesses := state.listWitnesses(node.Group)
 	listDonors := func(placement.GroupID) []placement.NodeID { return witnesses }
 	if silentGroups := evidence.addGroups(ctx, pool, clusterMap, groups, listDonors); len(silentGroups) > 0 {
 		return nil, fmt.Errorf("%w: group %d did not list the joins of the groups %v",

@@ -67,11 +67,14 @@ type provisioner struct {
 func (c *cluster) newProvisioner(
 	site placement.GroupID, dailyLimit uint32, lifetime time.Duration, collectorAddresses ...string,
 ) *provisioner {
-	peer := identity.Peer{
-		Role: identity.RoleProvisioner, Name: "automation",
-		JoinRights: identity.NewJoinRights([]placement.GroupID{site}, dailyLimit),
-	}
-	settings := c.createPeerConfig(peer)
+	rights := identity.NewJoinRights([]placement.GroupID{site}, dailyLimit)
+	return c.newProvisionerWithRights(rights, lifetime, collectorAddresses...)
+}
+
+func (c *cluster) newProvisionerWithRights(
+	rights identity.JoinRights, lifetime time.Duration, collectorAddresses ...string,
+) *provisioner {
+	settings := c.createPeerConfig(identity.Peer{Role: identity.RoleProvisioner, Name: "automation", JoinRights: rights})
 	_, err := c.authority.RenewCertificate(settings.TLS.AuthorityFile, settings.TLS.CertificateFile, lifetime)
 	require.NoError(c.t, err)
 	_, pool := c.openConfiguredPool(settings)

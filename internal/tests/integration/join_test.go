@@ -79,6 +79,7 @@ func TestJoinRefusesInvalidCredentials(t *testing.T) {
 		time.Sleep(shortLifetime)
 		_, err = p.createToken(foreign, "id", time.Hour)
 		require.ErrorIs(t, err, enrollment.ErrDenied)
+		ofTwoSites := c.newProvisionerWithRights(identity.NewJoinRights([]placement.GroupID{1, 2}, 4), time.Hour)
 		forged, ofOperator := *token, *token
 		forged.Order.ExpiryUnixSeconds++
 		ofOperator.Order.SignOrder(c.collector.GetCredentials().GetSnapshot())
@@ -86,6 +87,7 @@ func TestJoinRefusesInvalidCredentials(t *testing.T) {
 			"the token's expiry is":         expired,
 			"certificate has expired":       ofExpiredProvisioner,
 			"but not node 2/0":              p.redirectToken(token, foreign),
+			"of different sites":            ofTwoSites.redirectToken(token, foreign),
 			"node 1/1 is running":           p.redirectToken(token, running),
 			"invalid signature":             &forged,
 			"expected the role provisioner": &ofOperator,
@@ -129,6 +131,34 @@ func TestDailyLimitHoldsAcrossCollectorsAndCredentials(t *testing.T) {
 		require.ErrorIs(t, err, enrollment.ErrLimited)
 		tokens[refused].CollectorAddresses = other.collectorAddresses
 		require.ErrorIs(t, c.redeemToken(tokens[refused]), enrollment.ErrLimited)
+	})
+}
+
+// Each collector may admit one join, because neither finds the other's at the nodes yet.
+func TestSimultaneousJoinsExceedTheLimitOnlyOnceForEachCollector(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		addresses, nodes := []string{c.startEnrollmentService(0), c.startEnrollmentService(1)}, listSiteNodes(1)[:3]
+		p := c.newProvisioner(1, 1, time.Hour, addresses...)
+		c.destroyNodes(nodes...)
+		var tokens []*enrollment.Token
+		for index, node := range nodes {
+			tokens = append(tokens, p.requireToken(node, "id"))
+			tokens[index].CollectorAddresses = []string{addresses[index%len(addresses)]}
+		}
+		failures := make([]error, len(tokens))
+		rpc.RunAll(len(tokens), func(index int) { failures[index] = c.redeemToken(tokens[index]) })
+		joinCount := 0
+		for index, err := range failures {
+			if err == nil {
+				joinCount++
+				continue
+			}
+			for _, address := range addresses {
+				tokens[index].CollectorAddresses = []string{address}
+				require.ErrorIs(t, c.redeemToken(tokens[index]), enrollment.ErrLimited)
+			}
+		}
+		require.Contains(t, []int{1, len(addresses)}, joinCount)
 	})
 }
 
