@@ -21,6 +21,7 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
@@ -162,13 +163,37 @@ func TestPrivateKeysAreNotStoredInARole(t *testing.T) {
 type keyServer struct {
 	keySet     []byte
 	fetchCount int
+	// beforeReply may be nil.
+	beforeReply func()
 }
 
 func (s *keyServer) RoundTrip(*http.Request) (*http.Response, error) {
+	if s.beforeReply != nil {
+		s.beforeReply()
+	}
 	if s.fetchCount++; s.keySet == nil {
 		return nil, io.ErrUnexpectedEOF
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(s.keySet))}, nil
+}
+
+func TestLoginInProgressDoesNotOutlastTheExclusionOfItsSubject(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		key, gateway, role := generateKey(t), f.startGateway(0), createJWTRole(nil)
+		role.KeySetURL = testIssuer + "/keys"
+		f.setRole(role)
+		gateway.remoteKeys.transport = &keyServer{keySet: encodeKeySet(t, key.Public()), beforeReply: func() {
+			role.Subjects = []string{"other"}
+			f.setRole(role)
+			assert.NoError(t, f.admin.RevokeRoleTokens(t.Context(), role.Name))
+			time.Sleep(propagationTime)
+		}}
+		credential := signJWT(t, jose.ES256, key, nil)
+		grant, err := gateway.LogIn(t.Context(), credential)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.Empty(t, grant.Text)
+		f.requireDenial(gateway, credential, "does not accept the subject")
+	})
 }
 
 func TestFetchedKeysFollowTheirIssuer(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"time"
 
 	"github.com/wayward-custody/sharevault/client"
@@ -23,6 +24,8 @@ const (
 
 // ErrNotRenewable reports a renewal of a token from `token create`.
 var ErrNotRenewable = errors.New("lease is not renewable: only a token from a login is")
+
+var errRoleChanged = fmt.Errorf("%w: the role has changed during the login", client.ErrUnavailable)
 
 // Service runs the logins of one gateway, and verifies all tokens. It is safe for concurrent use.
 type Service struct {
@@ -102,6 +105,10 @@ func (s *Service) LogIn(ctx context.Context, credential Credential) (Grant, erro
 	text, err := s.signToken(proved, now)
 	if err != nil {
 		return Grant{}, err
+	}
+	// The token may have a generation that has started after the exclusion of credential, as during a fetch of keys.
+	if !reflect.DeepEqual(s.getRole(getRoleKey(proved.role.Name)), proved.role) {
+		return Grant{}, errRoleChanged
 	}
 	record, err := s.VerifyToken(ctx, text)
 	return Grant{Text: text, Subject: proved.subject, Record: record}, err
