@@ -173,7 +173,7 @@ func TestOneSiteAndThreeRacksHideNoRead(t *testing.T) {
 }
 
 func TestRequestAtOneGatewayExplainsNoShareOfAnother(t *testing.T) {
-	runWithLogs(t, func(t *testing.T, f *fixture) {
+	runWithLogs(t, func(_ *testing.T, f *fixture) {
 		f.readThroughGateway("billing")
 		f.sendShares("gateway-1", testPath)
 		f.requireGap(f.startedAt, "gateway-1 has received shares without a record")
@@ -181,7 +181,7 @@ func TestRequestAtOneGatewayExplainsNoShareOfAnother(t *testing.T) {
 }
 
 func TestCopyOfAnAccessLogThatPrecedesAReadIsAGap(t *testing.T) {
-	runWithLogs(t, func(t *testing.T, f *fixture) {
+	runWithLogs(t, func(_ *testing.T, f *fixture) {
 		f.readThroughGateway("billing")
 		time.Sleep(10 * time.Second)
 		f.sendShares("gateway-0", testPath)
