@@ -48,3 +48,11 @@ HTTPS certificates cannot work this way, because their verifiers are other progr
 The first version renewed at once if its time had passed. After an upgrade of a cluster that is 8 months old, all 600 nodes would have done so together, and each renewal makes the collector call every node. Each attempt now has a random delay.
 
 The collector's unit tests build a server without a connection pool, from which the first version took the TLS configuration. Every handshake failed, and the tests retried until their timeout.
+
+## Independent review
+
+A model that wrote none of this code found one fault, by reading. A provisioner's certificate names group indexes, including planned ones, and a group of another site can take such an index. It would then cover 8 shares, so it is now refused.
+
+Concurrent collectors can still exceed a daily limit, by at most the 3 dead members of each group. A second count after the reservation would not help: the provisioner can fetch the certificate from the nodes.
+
+On 40 nodes, `node join` was killed before it published each of its 7 files, and each repetition completed the join. Such a kill leaves a hidden temporary file, which can be a copy of the key. In 6 races with an operator's command, no incarnation went to both. The authority was rotated with a joined node, and with a node, a gateway and a collector that had renewed themselves; a join and a login worked afterward. `status` then still listed the gateway's superseded 40 s certificates as expired, because nodes report their callers for 5 minutes.

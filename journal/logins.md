@@ -56,3 +56,17 @@ On 2 cores of a machine with a load average above 150.
 One run of `_scripts/harnesses/login-load` against 40 nodes and 4 gateways on those 2 cores made 100,000 logins in 97 s, renewed each at another gateway in 62 s, revoked 1,000, and looked each up at every gateway in 118 s. All answers were right, and none was 503. A gateway then had 320 MB of resident memory, and a node 78 MB and 3.5 MB of files.
 
 The manual's own example failed on a real cluster: `vault write secret_id=@FILE` sends the line feed, which Vault Agent and the hvac test had removed.
+
+## Independent review
+
+A model that wrote none of this code found five faults by reading. Each test failed before its fix.
+
+|Fault|Fix|
+|-|-|
+|A read can miss an interrupted `role set`, and the next one took the same version. The payloads then decided: `read+write+delete:*` replaced a later `read:a`, and 3 of 12 deleted roles returned|The version is the time. That needs the operators' clocks to differ by less than the time between the two commands|
+|A gateway that had seen an interrupted `revoke-tokens` issued the next generation, which the repeated command left valid|An intent is durable before its revocation (`token_generation.pml`). Revoking one more generation only moves the fault, and a write-back by the gateway would make logins need a write quorum|
+|A JWT that was checked before `role set` and `revoke-tokens`, during a fetch of keys, got a token of the new generation|A login compares the role again after it has taken the generation|
+|`access query` matched shares with the requests of all gateways, so a busy path hid a missing log|The record of a start names its gateway: 22 bytes for each read or change|
+|A copy of a log that ended up to 45 s before a read hid that read|7 s. Closing that needs heartbeats in idle logs|
+
+On 40 nodes and 4 gateways, it saw no further fault: expired, swapped and revoked secret IDs, 12 invalid JWTs, 3 foreign certificates, and requests beyond each method's role were refused. An isolated gateway accepted revoked tokens for 28.1 s. A revoked gateway still answered a login just after its revocation, and another gateway refused its earlier token at once. None of 19 credentials was in 585 files or an error.
