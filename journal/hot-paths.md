@@ -40,6 +40,15 @@ With tickets alone, 200 clusters of each test had 1 put timeout, 0 failures afte
 
 The gain in latency comes from the delegate's site, ported from 66d0846, and that in failures from the tickets; they were not measured apart. The read p99 of the path fell from 89 to 78 ms. At 150 writes a second, none failed when the delegate's gateway died (p99 502 ms), when its site was isolated (630 ms), or when half of the gateways could not reach the relay (913 ms). If the delegate dies between an accept and its commit, reads wait for its successor: their p99 was 238 and 274 ms.
 
+On real processes: `scripts/rack-loss-benchmark` without a fault, with 10,000 secrets, 3,600 operations a second and windows of 6 s, on 32 cores, three alternating runs. b73d634 also has all other changes since 3cb27eb. No request failed, and no answer was wrong.
+
+|p99, ms|Uniform write|Zipf 0.99 write|Ratio|Zipf 0.99 read|Seconds of steal in the Zipf run|
+|-|-|-|-|-|-|
+|3cb27eb|474, 506, 515|878, 768, 616|1.9, 1.5, 1.2|278, 228, 132|19, 24, 2|
+|b73d634|293, 303, 287|653, 516, 496|**2.2**, 1.7, 1.7|118, 96, 89|19, 3, 1|
+
+The run with the most steal missed the target.
+
 ## Not built
 
 - **Overlapping a ballot's confirmation with the next prepare** would save one of the 7 round trips of the worst case.
