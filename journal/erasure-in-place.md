@@ -33,3 +33,10 @@ What remains is the time of the refresh, so a delay below 20 s would gain nothin
 - A torn erasure can leave fewer than 16 such bytes. The summary is therefore synced first, so that no scan follows that power loss. Without this, `TestCrashDuringErasureDamagesNoOtherValue` fails, but only since its value ends 6 bytes into a sector: my first size passed.
 - The eraser never syncs the active segment. Linux reports a write error once for each descriptor, so it could take the error that the next commit must see.
 - No durable mark says what is erased. Compaction moves records below any such position, so a start instead reads each obsolete item again.
+
+## Cost
+
+At its garbage limit of 17%, a store of 4.5 million records copied 3,208 B for each write (`BenchmarkOverwrite`, one run of 5 million). At a node's 267 writes a second that is 74 GB a day, and about 154 with the erasures, against 1,000.
+
+- Each overwritten item costs a random page write. That is 200 a second on a node's own disk, but 22,000 where 120 nodes share one at 800 puts a second. Its effect on that benchmark's latency was not measured apart.
+- My first version erased a segment's items in one burst, at a time derived from its number. Nodes that start together have the same numbers, so all would write at once. The eraser now spreads its queue evenly until the earliest deadline (`TestErasuresAreSpreadEvenlyUntilTheirDeadline`).
