@@ -29,7 +29,7 @@ type Departure struct {
 // addDeparture must be called with the range of key locked.
 func (r *Replica) addDeparture(key placement.KeyID, writeID sharing.WriteID) {
 	if !r.isItemStored(writeID) {
-		r.retireWrite(key, writeID)
+		r.retireWrite(key, writeID, false)
 		return
 	}
 	r.ranges[key.GetRange()].addExceptions(key, 1)

@@ -200,7 +200,7 @@ func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
 		if state.record.Committed.State.IsCurrent(item.header.WriteID) {
 			r.addDeparture(state.key, item.header.WriteID)
 		} else {
-			r.retirePredecessor(state, item.header.WriteID)
+			r.retirePredecessor(state, item.header.WriteID, false)
 		}
 	case register.ItemCurrent:
 	}

@@ -15,10 +15,10 @@ func (r *Replica) MustVerifySuccessor(key placement.KeyID, committed *register.V
 }
 
 // retirePredecessor ends a write that the committed value of the locked state has replaced.
-func (r *Replica) retirePredecessor(state *keyState, writeID sharing.WriteID) {
+func (r *Replica) retirePredecessor(state *keyState, writeID sharing.WriteID, isOverwritten bool) {
 	if r.MustVerifySuccessor(state.key, &state.record.Committed.State.Value) {
 		r.addDeparture(state.key, writeID)
 	} else {
-		r.retireWrite(state.key, writeID)
+		r.retireWrite(state.key, writeID, isOverwritten)
 	}
 }

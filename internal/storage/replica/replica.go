@@ -40,6 +40,7 @@ type Storage interface {
 	LocateRecords(table store.Table, ids []store.ID, positions []store.Position)
 	Put(table store.Table, id store.ID, value []byte) error
 	Delete(table store.Table, id store.ID) error
+	DeferErasure(table store.Table, id store.ID)
 	ListIDs(table store.Table, prefix uint16) []store.ID
 	VisitValues(ctx context.Context, table store.Table, options store.VisitOptions, visit store.Visitor) error
 	OnDurable(callback func())

@@ -20,7 +20,9 @@ func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 	current := &state.record.Committed.State.Value
 	hasLeft := previous.Locations.NamesGroup(r.Self.Group) && !current.Locations.NamesGroup(r.Self.Group)
 	if previous.HasSecret() && !current.IsCurrent(previous.WriteID) {
-		r.retirePredecessor(state, previous.WriteID)
+		// A refresh answers the deaths of holders, and a destroy asks for erasure. A put does neither.
+		isOverwritten := current.HasSecret() && current.Version == previous.Version+1 && current.RefreshedAt == 0
+		r.retirePredecessor(state, previous.WriteID, isOverwritten)
 	} else if previous.HasSecret() && hasLeft {
 		r.addDeparture(state.key, previous.WriteID)
 	}
@@ -32,9 +34,9 @@ func (r *Replica) retireItems(state *keyState, previous *register.Value) {
 }
 
 // retireWrite must be called with the range of key locked.
-func (r *Replica) retireWrite(key placement.KeyID, writeID sharing.WriteID) {
+func (r *Replica) retireWrite(key placement.KeyID, writeID sharing.WriteID, isOverwritten bool) {
 	r.ranges[key.GetRange()].addExceptions(key, 1)
-	r.retired.addWrite(retiredWrite{key: key, writeID: writeID, retiredAt: r.GetTime()})
+	r.retired.addWrite(retiredWrite{key: key, writeID: writeID, retiredAt: r.GetTime(), isOverwritten: isOverwritten})
 }
 
 // retirementQueue holds obsolete writes in order of retirement.
@@ -49,6 +51,8 @@ type retiredWrite struct {
 	retiredAt time.Duration
 	// age is that of a [Departure].
 	age int
+	// isOverwritten is true if a put replaced the write, whose bytes may then stay for longer.
+	isOverwritten bool
 }
 
 func (q *retirementQueue) addWrite(write retiredWrite) {
@@ -78,7 +82,7 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 		}
 		r.Storage.Prefetch(TableItems, ids)
 		for _, write := range writes {
-			if r.eraseWrite(write.key, write.writeID) != nil {
+			if r.eraseWrite(write.key, write.writeID, write.isOverwritten) != nil {
 				write.retiredAt = now
 				r.retired.addWrite(write)
 			}
@@ -87,10 +91,13 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 	_ = r.SaveBindings() // The next call repeats it.
 }
 
-func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID) (err error) {
+func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID, isOverwritten bool) (err error) {
 	isForeign, err := r.isItemOfOtherKey(key, writeID)
 	mayErase := err == nil && !isForeign
 	if mayErase && r.isItemStored(writeID) {
+		if isOverwritten {
+			r.Storage.DeferErasure(TableItems, store.ID(writeID))
+		}
 		err = r.Storage.Delete(TableItems, store.ID(writeID))
 	}
 	keys := r.lockRange(key)

@@ -137,7 +137,11 @@ func (s *Store) appendRecord(header recordHeader, value []byte) error {
 	s.queuedBytes += int(header.getEncodedSize())
 	active.records = append(active.records, appended)
 	if superseded := s.applyRecord(active, &appended); superseded.owner != nil {
-		s.scheduleErasure(superseded)
+		level := urgencyPrompt
+		if header.isTombstone && s.hasDeferredKey && s.deferredKey == (recordKey{header.table, header.id}) {
+			level = urgencyDeferred
+		}
+		s.scheduleErasure(superseded, level)
 		if superseded.owner.liveBytes == 0 || s.hasExcessGarbage(0) {
 			sendSignal(s.compactorSignal)
 		}

@@ -37,24 +37,57 @@ type valueExtent struct{ offset, size uint32 }
 
 func (e valueExtent) getEndOffset() uint32 { return e.offset + e.size }
 
+// urgency selects one of the two erasers, which differ only in their delay.
+type urgency uint8
+
+const (
+	urgencyPrompt urgency = iota
+	urgencyDeferred
+	urgencyCount
+)
+
+// eraser is a goroutine that serves the erasure queue of its urgency in each segment.
+type eraser struct {
+	*Store
+	urgency urgency
+	delay   time.Duration
+	signal  chan struct{}
+}
+
+// erasureQueue lists the obsolete values of one segment that an eraser overwrites by deadline.
+type erasureQueue struct {
+	extents  []valueExtent
+	deadline time.Time
+}
+
+// DeferErasure gives a value [DeferredErasureDelay], if the next call of [Store.Delete] deletes it. A
+// small store usually compacts its segment sooner, which saves a random write.
+func (s *Store) DeferErasure(table Table, id ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deferredKey, s.hasDeferredKey = recordKey{table, id}, true
+}
+
 // scheduleErasure queues value if it exists and is confidential. The caller holds mutex.
-func (s *Store) scheduleErasure(value obsoleteValue) {
+func (s *Store) scheduleErasure(value obsoleteValue, level urgency) {
 	if value.owner != nil && !s.isReadOnly && slices.Contains(s.options.ErasedTables, value.table) {
-		s.queueErasure(value.owner, valueExtent{value.at.offset + uint32(headerSize), value.at.size - uint32(headerSize)})
+		extent := valueExtent{value.at.offset + uint32(headerSize), value.at.size - uint32(headerSize)}
+		s.erasers[level].queueErasure(value.owner, extent)
 	}
 }
 
-// queueErasure makes extent due within [Options.ErasureDelay]. The caller holds mutex.
-func (s *Store) queueErasure(owner *segment, extent valueExtent) {
-	if len(owner.unerased) == 0 {
-		owner.erasureDeadline = time.Now().Add(s.options.ErasureDelay)
-		sendSignal(s.eraserSignal)
+// queueErasure makes extent due within the eraser's delay. The caller holds mutex.
+func (s *eraser) queueErasure(owner *segment, extent valueExtent) {
+	queue := &owner.erasures[s.urgency]
+	if len(queue.extents) == 0 {
+		queue.deadline = time.Now().Add(s.delay)
+		sendSignal(s.signal)
 	}
-	owner.unerased = append(owner.unerased, extent)
+	queue.extents = append(queue.extents, extent)
 }
 
 // runEraser sleeps until a segment is due for erasure.
-func (s *Store) runEraser() {
+func (s *eraser) runEraser() {
 	for s.lifetime.Err() == nil {
 		target, nextErasureTime := s.findDueErasure(time.Now())
 		if target != nil {
@@ -67,7 +100,7 @@ func (s *Store) runEraser() {
 			timeout = time.After(time.Until(nextErasureTime))
 		}
 		select {
-		case <-s.eraserSignal:
+		case <-s.signal:
 		case <-timeout:
 		case <-s.lifetime.Done():
 		}
@@ -76,14 +109,15 @@ func (s *Store) runEraser() {
 
 // findDueErasure returns the sealed segment with the earliest deadline, once half of its delay has passed,
 // or else the time at which to call it again, if any. It seals the active segment if that is due.
-func (s *Store) findDueErasure(now time.Time) (target *segment, nextTime time.Time) {
+func (s *eraser) findDueErasure(now time.Time) (target *segment, nextTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, candidate := range s.segments {
-		if len(candidate.unerased) == 0 || candidate.isObsolete {
+		queue := &candidate.erasures[s.urgency]
+		if len(queue.extents) == 0 || candidate.isObsolete {
 			continue
 		}
-		dueTime := candidate.erasureDeadline.Add(-s.options.ErasureDelay / 2)
+		dueTime := queue.deadline.Add(-s.delay / 2)
 		if !candidate.isSealed && !dueTime.After(now) {
 			if candidate == s.activeSegment && !s.statistics.IsDiskFull {
 				s.sealActiveSegment()
@@ -100,27 +134,28 @@ func (s *Store) findDueErasure(now time.Time) (target *segment, nextTime time.Ti
 	return target, time.Time{}
 }
 
-func (s *Store) takeErasures(target *segment) (extents []valueExtent, deadline time.Time) {
+func (s *eraser) takeErasures(target *segment) (extents []valueExtent, deadline time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	extents, target.unerased = target.unerased, nil
-	return extents, target.erasureDeadline
+	queue := &target.erasures[s.urgency]
+	extents, queue.extents = queue.extents, nil
+	return extents, queue.deadline
 }
 
 // getErasurePause returns the pause after a step of stepCount erasures, with which the remainingCount others of
 // its segment and all queued ones are spread evenly until deadline. A burst would stall the commits of the disk.
-func (s *Store) getErasurePause(stepCount, remainingCount int, deadline time.Time) time.Duration {
+func (s *eraser) getErasurePause(stepCount, remainingCount int, deadline time.Time) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, current := range s.segments {
-		remainingCount += len(current.unerased)
+		remainingCount += len(current.erasures[s.urgency].extents)
 	}
 	// The further step is a margin for the last.
 	return max(time.Until(deadline), 0) * time.Duration(stepCount) / time.Duration(2*stepCount+remainingCount)
 }
 
 // eraseValues durably overwrites extents of target. It queues those again that it cannot read yet.
-func (s *Store) eraseValues(target *segment, extents []valueExtent, deadline time.Time) error {
+func (s *eraser) eraseValues(target *segment, extents []valueExtent, deadline time.Time) error {
 	if err := s.waitUntilDurable(s.lifetime); err != nil {
 		return err
 	}
@@ -175,7 +210,10 @@ func splitIntoRuns(extents []valueExtent) (runs [][]valueExtent) {
 }
 
 // overwriteRun writes nothing if the values are erased already, as most are that Open has queued.
-func (s *Store) overwriteRun(target *segment, run []valueExtent) (isChanged bool, err error) {
+func (s *eraser) overwriteRun(target *segment, run []valueExtent) (isChanged bool, err error) {
+	// The other eraser could write back a value that it has read before this one erased it.
+	s.erasureMutex.Lock()
+	defer s.erasureMutex.Unlock()
 	start := run[0].offset
 	size := int(run[len(run)-1].getEndOffset() - start)
 	s.erasureBuffer = slices.Grow(s.erasureBuffer[:0], size)[:size]
@@ -205,7 +243,7 @@ func (s *Store) overwriteRun(target *segment, run []valueExtent) (isChanged bool
 
 // syncSummary makes the summary of the sealed segment target durable.
 func (s *Store) syncSummary(target *segment) error {
-	if target.isSummaryDurable {
+	if target.isSummaryDurable.Load() {
 		return nil
 	}
 	if target.summarySize == 0 {
@@ -224,7 +262,7 @@ func (s *Store) syncSummary(target *segment) error {
 	if err == nil {
 		err = s.options.FS.SyncDirectory(s.options.Directory)
 	}
-	target.isSummaryDurable = err == nil
+	target.isSummaryDurable.Store(err == nil)
 	return err
 }
 

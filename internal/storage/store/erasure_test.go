@@ -282,3 +282,21 @@ func TestCopyOfAConcurrentlyDeletedRecordIsErased(t *testing.T) {
 		f.requireErasure()
 	})
 }
+
+func TestDeferredErasureDelaysNoOther(t *testing.T) {
+	for _, deferredNumber := range []int{erasedNumber, erasureRecordCount} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newErasureFixture(t)
+			putDurably(t, f.Store, erasureRecordCount, nil)
+			f.DeferErasure(0, makeID(deferredNumber))
+			require.NoError(t, f.Delete(0, makeID(deferredNumber)))
+			require.NoError(t, f.Delete(0, makeID(erasedNumber+erasureRecordCount-deferredNumber)))
+			if deferredNumber == erasedNumber {
+				time.Sleep(erasureTimeout)
+				require.True(t, isOnDisk(f.disk, f.ciphertext))
+				time.Sleep(store.DeferredErasureDelay - 2*erasureTimeout)
+			}
+			f.requireErasure()
+		})
+	}
+}

@@ -46,11 +46,13 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		writerSignal:    make(chan struct{}, 1),
 		pacer:           newSyncPacer(),
 		compactorSignal: make(chan struct{}, 1),
-		eraserSignal:    make(chan struct{}, 1),
 		segments:        make(map[segmentNumber]*segment),
 		suspects:        make(map[recordKey]bool),
 		createProbe:     newProbeFactory(options.FS),
 		handles:         make([]*segment, 1),
+	}
+	for level, delay := range [urgencyCount]time.Duration{options.ErasureDelay, DeferredErasureDelay} {
+		s.erasers[level] = eraser{Store: s, urgency: urgency(level), delay: delay, signal: make(chan struct{}, 1)}
 	}
 	if err := s.lockDirectory(); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
@@ -70,7 +72,9 @@ func openStore(options Options, isReadOnly bool) (*Store, error) {
 		s.options.FS = retryingFS{FS: options.FS, store: s}
 		s.workers.Go(s.runWriter)
 		s.workers.Go(s.runCompactor)
-		s.workers.Go(s.runEraser)
+		for level := range s.erasers {
+			s.workers.Go(s.erasers[level].runEraser)
+		}
 	}
 	return s, nil
 }
@@ -129,7 +133,7 @@ func (s *Store) replayLog() error {
 	}
 	builder.applyChanges()
 	for _, current := range segments {
-		current.erasureDeadline = time.Unix(-int64(current.number), 0) // In the past, and the newest first.
+		current.erasures[urgencyPrompt].deadline = time.Unix(-int64(current.number), 0) // In the past, and the newest first.
 	}
 	return nil
 }

@@ -180,7 +180,8 @@ func (s *Store) publishOutput(target *output) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	target.records, target.summarySize = nil, getSummarySize(target.copies)
-	target.isSealed, target.isSummaryDurable = true, true
+	target.isSealed = true
+	target.isSummaryDurable.Store(true)
 	return nil
 }
 
@@ -203,7 +204,7 @@ func (s *Store) publishCopies(owner *segment, copies []record, origins []locatio
 		} else {
 			s.countRecord(owner, copied)
 			owner.hasObsoleteValues = true
-			s.scheduleErasure(obsoleteValue{owner, copied.table, copied.getLocation(owner)})
+			s.scheduleErasure(obsoleteValue{owner, copied.table, copied.getLocation(owner)}, urgencyPrompt)
 		}
 	}
 	return true

@@ -124,7 +124,7 @@ func (w *bucketWorker) applyChunks(table Table, bucketIndex int32, chunks [][]in
 	defer w.store.mutex.Unlock()
 	w.store.tables[table].count += target.count - initialCount
 	for _, obsolete := range w.obsolete {
-		w.store.scheduleErasure(w.store.countObsoleteValue(table, obsolete))
+		w.store.scheduleErasure(w.store.countObsoleteValue(table, obsolete), urgencyPrompt)
 	}
 }
 

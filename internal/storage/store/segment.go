@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -101,12 +102,9 @@ type segment struct {
 	// hasObsoleteValues is true if the segment may hold a value that a tombstone must hide.
 	hasObsoleteValues bool
 	// needsRewrite makes compaction due: the segment is damaged, or has a previous node key.
-	needsRewrite bool
-	// unerased lists the obsolete values that the eraser overwrites by erasureDeadline.
-	unerased        []valueExtent
-	erasureDeadline time.Time
-	// isSummaryDurable belongs to the eraser once the segment is sealed.
-	isSummaryDurable bool
+	needsRewrite     bool
+	erasures         [urgencyCount]erasureQueue
+	isSummaryDurable atomic.Bool
 	// retryTime postpones compaction of a segment that has unreadable bytes.
 	retryTime time.Time
 }

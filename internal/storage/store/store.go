@@ -34,6 +34,8 @@ const (
 	MaxValueSize = 1 << 20
 	// DefaultErasureDelay is the default of [Options.ErasureDelay].
 	DefaultErasureDelay = 20 * time.Second
+	// DeferredErasureDelay replaces it after [Store.DeferErasure].
+	DeferredErasureDelay = 10 * time.Minute
 	// UnreadableRetention is how long the store keeps unreadable bytes that it could discard: a value
 	// of [Options.BulkTables] that awaits its replacement, or a segment that Open could not scan.
 	UnreadableRetention = time.Hour
@@ -131,14 +133,15 @@ type Store struct {
 	writerSignal    chan struct{}
 	pacer           *syncPacer
 	compactorSignal chan struct{}
-	eraserSignal    chan struct{}
+	erasers         [urgencyCount]eraser
 	// lifetime is canceled by Close and by a fatal error.
 	lifetime       context.Context
 	cancelLifetime context.CancelFunc
 	workers        sync.WaitGroup
 	closeOnce      func() error
 	readAheadMutex sync.Mutex
-	erasureBuffer  []byte // belongs to the eraser
+	erasureMutex   sync.Mutex
+	erasureBuffer  []byte // guarded by erasureMutex
 
 	descriptorWaiterCount atomic.Int32
 	foregroundVisitCount  atomic.Int32
@@ -171,6 +174,8 @@ type Store struct {
 	statistics        Statistics         // DiskBytes is computed on demand
 	visitCount        int                // calls of VisitValues in progress
 	suspects          map[recordKey]bool // true once reported as unreadable
+	deferredKey       recordKey          // of the last DeferErasure, if hasDeferredKey
+	hasDeferredKey    bool
 	isReadOnly        bool
 	isClosed          bool
 	fatalError        error
@@ -196,6 +201,7 @@ func (s *Store) Delete(table Table, id ID) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer func() { s.hasDeferredKey = false }()
 	if _, exists := s.tables[table].findLocation(id); !exists {
 		return s.checkWritable()
 	}

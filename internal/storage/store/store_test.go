@@ -218,12 +218,15 @@ func TestLazySyncThenIdle(t *testing.T) {
 
 func TestConcurrentUseDuringCompaction(t *testing.T) {
 	s := openStore(t, store.WithMinSegmentSize(store.Options{Directory: t.TempDir()}, 64<<10))
-	const workerCount, recordsPerWorker = 4, 50
+	const workerCount, recordsPerWorker, maxStepCount = 4, 50, 14_000
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
-			for step := 0; step < 2000 || s.GetStatistics().CompactedBytes == 0; step++ {
-				// Compaction prefers segments without live records. It copies one only after it
+			for step := 0; step < 2000 || step < maxStepCount && s.GetStatistics().CompactedBytes == 0; step++ {
+				if step%200 == 100 {
+					store.ScheduleRewrites(s, 0) // Segments without live records would keep the garbage below its limit.
+				}
+				// Compaction prefers such segments. It copies one only after it
 				// has caught up, which unthrottled writers can prevent on a slow disk.
 				if step >= 2000 {
 					time.Sleep(5 * time.Millisecond)
@@ -248,6 +251,7 @@ func TestConcurrentUseDuringCompaction(t *testing.T) {
 		})
 	}
 	workers.Wait()
+	require.Positive(t, s.GetStatistics().CompactedBytes)
 }
 
 func TestSpaceAfterALargeBatchIsAllocatedAndRecoverable(t *testing.T) {

@@ -109,6 +109,8 @@ func (d *disk) HasEach(table store.Table, ids []store.ID, results []bool) {
 	}
 }
 
+func (d *disk) DeferErasure(store.Table, store.ID) {}
+
 func (d *disk) Prefetch(store.Table, []store.ID) {}
 
 func (d *disk) ReadAhead(context.Context, store.Table, []store.ID) {}
