@@ -77,6 +77,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 - [Storage engine](storage.md)
 - [The cost of a commit](fsync.md)
+- [CPU time of a node's reads and writes](node-cpu.md)
+- [The start and memory of a large node](node-start.md)
 - [Erasing items in place](erasure-in-place.md)
 - [A full node on one vCPU](full-node.md)
 - [Transport: CPU per message](transport.md)

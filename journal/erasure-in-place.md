@@ -15,7 +15,7 @@ Only the chosen one was built. The bytes are calculated for a node's share of th
 |Rewrite every 5 minutes|5,200||
 |A key for each item in a dense file; overwrite the key|70|I expected 256 keys to share a page write. But 4,000 random keys in 20 s hit 73,000 pages, so hardly any do. It also needs 300 MB of memory, or a second disk read for each item|
 |A tree of keys, rewritten by path into a log|About 10|The same memory, a key schedule for each read, and one damaged page loses all items below it|
-|Erase promptly only after a refresh|4|Overwritten versions with 2 retired holders would still give about 1 secret a year, and the store would have two rules|
+|Erase promptly only after a refresh|4|Overwritten versions with 2 retired holders would still give about 1 secret a year if they stayed for an hour. [A variant](#two-delays) was needed after all|
 |**Overwrite the ciphertext**|80: 1.15 pages each||
 
 The cost follows the write rate, and no longer the size of the store. No format changes: a store of an earlier release is erased at its first start.
@@ -38,5 +38,19 @@ What remains is the time of the refresh, so a delay below 20 s would gain nothin
 
 At its garbage limit of 17%, a store of 4.5 million records copied 3,208 B for each write (`BenchmarkOverwrite`, one run of 5 million). At a node's 267 writes a second that is 74 GB a day, and about 154 with the erasures, against 1,000.
 
-- Each overwritten item costs a random page write. That is 200 a second on a node's own disk, but 22,000 where 120 nodes share one at 800 puts a second. Its effect on that benchmark's latency was not measured apart.
+- Each overwritten item costs a random page write. That is 200 a second on a node's own disk, but 22,000 where 120 nodes share one at 800 puts a second.
 - My first version erased a segment's items in one burst, at a time derived from its number. Nodes that start together have the same numbers, so all would write at once. The eraser now spreads its queue evenly until the earliest deadline (`TestErasuresAreSpreadEvenlyUntilTheirDeadline`).
+
+## Two delays
+
+I had judged those page writes cheap from a node's own disk. A helper then saw the writes of `rack-loss-benchmark` slow down after 15 s of load. I switched the eraser at run time in one cluster: 120 nodes, 100,000 secrets, 4,800 operations a second, on an idle 32-core machine. Each figure is the median of the seconds' p99 in a window of 9 s, from the two runs with under 1 core of steal time. (In the third, with 2 to 6 cores, writes went from 328–418 to 684–1,272 ms.)
+
+|Eraser|Read p99, ms|Write p99, ms|Disk, MB/s|
+|-|-|-|-|
+|Off|53–65|291–347|204–258|
+|On|66–83|458–505|230–282|
+|One write across gaps of up to 24 KiB|58–71|378–455|325–374|
+
+Nearly all of those items were replaced by a put, where no death is being answered. They now get 10 minutes, in which a small store compacts them; a refresh or destroy keeps 20 s. One such node's writes, emulated for 20 virtual minutes, made 86,454 erasure writes in the last 10 with one delay, and 9 with two. A full node compacts too rarely to gain much. **The cluster was not measured again with this change**, and a run shorter than 5 minutes sees no deferred erasure at all.
+
+The cost is up to 0.05 secrets a year: a put replaces 12% of the writes that await their refresh for 20 minutes, and their window is then at most that of the 30-minute row.
