@@ -52,7 +52,12 @@ func (c *Cluster) startNetwork() error {
 	defer sitenet.CloseQueues(queues)
 	command := c.newCommand("dev", "router", "--dir", c.directory)
 	command.ExtraFiles = queues
-	return router.Start(command)
+	result := make(chan error)
+	go func() {
+		process.Scheduling{Share: routerCPUs}.ApplyToThread()
+		result <- router.Start(command)
+	}()
+	return <-result
 }
 
 func (c *Cluster) stopNetwork() error {
