@@ -52,12 +52,7 @@ func (c *Cluster) startNetwork() error {
 	defer sitenet.CloseQueues(queues)
 	command := c.newCommand("dev", "router", "--dir", c.directory)
 	command.ExtraFiles = queues
-	result := make(chan error)
-	go func() {
-		process.Scheduling{Share: routerCPUs}.ApplyToThread()
-		result <- router.Start(command)
-	}()
-	return <-result
+	return router.Start(command)
 }
 
 func (c *Cluster) stopNetwork() error {

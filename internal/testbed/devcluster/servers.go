@@ -36,14 +36,6 @@ const (
 	pollInterval    = 50 * time.Millisecond
 )
 
-// With namespaces, each kind of process has CPUs in proportion to its load, so that a gateway does not wait
-// behind the router and the nodes. See journal/message-cost.md.
-var (
-	nodeCPUs    = process.CPUShare{EndPercent: 60}
-	serviceCPUs = process.CPUShare{StartPercent: 60, EndPercent: 88}
-	routerCPUs  = process.CPUShare{StartPercent: 88, EndPercent: 100}
-)
-
 // runInParallel calls operation for every server, also after an error, and
 // returns the first error.
 func runInParallel(servers []server, operation func(server) error) error {
@@ -102,11 +94,6 @@ func (c *Cluster) startServer(s server) error {
 // See journal/local-scheduling.md.
 func (c *Cluster) getLaunchSettings(s server) (role string, processorCount int, scheduling process.Scheduling) {
 	scheduling.TimerSlack = serverTimerSlack
-	if c.settings.UseNamespaces {
-		if scheduling.Share = serviceCPUs; s.isNode() {
-			scheduling.Share = nodeCPUs
-		}
-	}
 	switch {
 	case s.isMapServer:
 		return "map-service", 1, scheduling

@@ -17,30 +17,12 @@ import (
 type Scheduling struct {
 	// TimerSlack is the time by which the kernel may delay a timer.
 	TimerSlack time.Duration
-	// Share, unless it is zero, restricts the process to a part of at least minCPUCountToShare usable CPUs.
-	Share CPUShare
-	// IsPinned restricts the process to the remaining CPU with CPUIndex, modulo their count.
+	// IsPinned restricts the process to the usable CPU with CPUIndex, modulo their count.
 	IsPinned bool
 	CPUIndex int
 }
 
-// CPUShare is a range of the usable CPUs, in percent of their count.
-type CPUShare struct{ StartPercent, EndPercent int }
-
-const (
-	minCPUCountToExclude = 8
-	minCPUCountToShare   = 24
-)
-
-func (s Scheduling) selectCPUs(cpus []int) []int {
-	if s.Share != (CPUShare{}) && len(cpus) >= minCPUCountToShare {
-		cpus = cpus[len(cpus)*s.Share.StartPercent/100 : len(cpus)*s.Share.EndPercent/100]
-	}
-	if s.IsPinned && len(cpus) > 0 {
-		return cpus[s.CPUIndex%len(cpus):][:1]
-	}
-	return cpus
-}
+const minCPUCountToExclude = 8
 
 // timedNiceness is the priority of a process whose timers model hardware.
 const timedNiceness = -15
@@ -60,14 +42,12 @@ func (s Scheduling) ApplyToThread() {
 	runtime.LockOSThread()
 	// The settings only save CPU time, and a sandbox may refuse them.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(s.TimerSlack.Nanoseconds()), 0, 0, 0)
-	if !s.IsPinned && s.Share == (CPUShare{}) {
+	if !s.IsPinned {
 		return
 	}
-	if cpus := s.selectCPUs(listUsableCPUs()); len(cpus) > 0 {
+	if cpus := listUsableCPUs(); len(cpus) > 0 {
 		var selected unix.CPUSet
-		for _, cpu := range cpus {
-			selected.Set(cpu)
-		}
+		selected.Set(cpus[s.CPUIndex%len(cpus)])
 		_ = unix.SchedSetaffinity(0, &selected)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"regexp"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestChildInheritsScheduling(t *testing.T) {
@@ -34,16 +32,4 @@ ERR:          0
 	if cpu, isFound := findInterruptCPU(table + " 37: 900 0 900 PCI-MSIX 2-edge virtio1-req.1\n"); isFound {
 		t.Errorf("findInterruptCPU = %d with equal queues, expected none", cpu)
 	}
-}
-
-func TestShareAppliesOnlyToManyCPUs(t *testing.T) {
-	cpus := make([]int, 30)
-	for index := range cpus {
-		cpus[index] = index
-	}
-	scheduling := Scheduling{Share: CPUShare{StartPercent: 50, EndPercent: 60}}
-	require.Equal(t, []int{15, 16, 17}, scheduling.selectCPUs(cpus))
-	require.Equal(t, cpus[:4], scheduling.selectCPUs(cpus[:4]))
-	scheduling.IsPinned, scheduling.CPUIndex = true, 4
-	require.Equal(t, []int{16}, scheduling.selectCPUs(cpus))
 }
