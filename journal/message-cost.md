@@ -79,11 +79,12 @@ stolen time is in brackets, and decides more than the placement.
 |5 CPUs for each pair of sites|75/169 (18%)|39/86 (5%)|33/54 (0%)|
 |Real-time I/O priority for gateways|44/100 (8%)|38/61 (0%)|37/68 (0%)|
 
-A gateway's threads wait 1.1 to 1.4 s for a CPU in each second, and 0.6 to 0.9 on CPUs of their own. That split was not
-measured in a repair or at capacity, where its busiest CPUs, already at 90%, may saturate first.
+A gateway's threads wait 1.1 to 1.4 s for a CPU in each second, and 0.6 to 0.9 on CPUs of their own. Commit c0072f38 has
+that split, and **it was removed**: in three alternating rack losses with 20,000 secrets, the read p99 during the repair was
+68, 60 and 72 ms with it (29, 2 and 47 s stolen), and 67, 68 and 66 without (20, 20 and 15 s).
 
 In every run the write p50 rose from 200 to 220 ms in the first windows to 260 to 550 ms later, whatever the placement,
-while the interrupt CPU became less busy. The shared disk therefore slowed. The cause was not traced.
+while the interrupt CPU became less busy. The shared disk therefore slowed. A later comparison traced it to the store's erasures in place.
 
 ## Rejected on paper
 
