@@ -88,7 +88,8 @@ func (s *scanner) addContribution(material *msglog.Material) {
 func (s *scanner) checkMaskSum(writeID sharing.WriteID, isBound bool) {
 	t := &s.transfer
 	if !isBound {
-		s.addViolation(ClaimUniqueMasks, "%v sent a payload of write %x with the masks of another sum", t.sender, writeID)
+		s.addViolation(ClaimUniqueMasks,
+			"%v sent a payload of write %x with the masks of another sum", t.sender, writeID)
 		return
 	}
 	if s.recentMasks == nil {

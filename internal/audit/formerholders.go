@@ -15,7 +15,9 @@ func (e *evaluator) dropFormerHolders() {
 		held := &w.holdings[index]
 		// The other holdings match later receipts, and are at most one for each send of the write.
 		if held.flags&(sentByClient|sentByNode) != 0 || !e.round.isRetiredIncarnation(held.holder) ||
-			slices.ContainsFunc(w.transfers, func(t transfer) bool { return t.sender == held.holder || t.receiver == held.holder }) {
+			slices.ContainsFunc(w.transfers, func(t transfer) bool {
+				return t.sender == held.holder || t.receiver == held.holder
+			}) {
 			continue
 		}
 		successor := slices.IndexFunc(w.holdings, func(other holding) bool {

@@ -155,7 +155,8 @@ func (a *auditor) checkForeignSuspects() {
 func (a *auditor) combinePartitions() {
 	r, report := a.round, &a.report
 	own := &PartitionReport{
-		Audited: r.Partitions.getAuditedPartition(), Assigned: a.options.Partition, Until: report.Until, CheckedUntil: report.Until,
+		Audited: r.Partitions.getAuditedPartition(), Assigned: a.options.Partition,
+		Until: report.Until, CheckedUntil: report.Until,
 		Suspects: a.Strays.Suspects, AffectedUntil: report.AffectedUntil, Claims: slices.Clone(report.Claims),
 		Worst: report.Worst,
 	}

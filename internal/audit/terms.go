@@ -139,7 +139,8 @@ func (e *evaluator) checkMasks() {
 			basis = basis[:0]
 		case previous.sender != t.sender:
 		case previous.item != t.item || previous.coefficient != t.coefficient || previous.digest != t.digest:
-			e.addWriteViolation(ClaimUniqueMasks, "%v sent two payloads of write %x under the same masks", t.sender, w.id)
+			e.addWriteViolation(ClaimUniqueMasks,
+				"%v sent two payloads of write %x under the same masks", t.sender, w.id)
 			continue
 		default:
 			continue
@@ -179,7 +180,8 @@ func (e *evaluator) checkSettledMasks(t *transfer) {
 		switch {
 		case t.regularity == termRegular:
 			if isSameSpec && held.holder == t.receiver && held.flags.containsAll(hasTermDigests) &&
-				held.specDigestEnd == digestPrefix(t.specDigest[len(held.specDigest):]) && !held.termDigests.containsTerm(t) {
+				held.specDigestEnd == digestPrefix(t.specDigest[len(held.specDigest):]) &&
+				!held.termDigests.containsTerm(t) {
 				e.addWriteViolation(ClaimUniqueMasks,
 					"%v sent a payload of write %x under the masks of an earlier one", t.sender, w.id)
 			}

@@ -61,9 +61,11 @@ func ParsePartition(text string) (Partition, error) {
 	numberText, countText, _ := strings.Cut(text, "/")
 	number, numberErr := strconv.ParseUint(numberText, 10, 8)
 	count, countErr := strconv.ParseUint(countText, 10, 8)
-	if numberErr != nil || countErr != nil || number < 1 || number > count || count > CellCount || count&(count-1) != 0 {
+	if numberErr != nil || countErr != nil || number < 1 || number > count ||
+		count > CellCount || count&(count-1) != 0 {
 		return Partition{}, fmt.Errorf(
-			"partition is %q, expected NUMBER/COUNT with a COUNT of 1, 2, 4, 8 or 16, and a NUMBER from 1 to COUNT", text)
+			"partition is %q, expected NUMBER/COUNT with a COUNT of 1, 2, 4, 8 or 16, and a NUMBER from 1 to COUNT",
+			text)
 	}
 	return Partition{uint8(number - 1), uint8(bits.TrailingZeros64(count))}, nil
 }

@@ -106,7 +106,8 @@ func (e *blockEncoder) appendContribution(peer PeerReference, material *Material
 		e.nextSpec.setRepair(&material.Repair)
 	}
 	flags := getFlag(material.IsSent, sumSent) | getFlag(material.Purpose == PurposeRebuild, sumRebuild) |
-		getFlag(material.Size != e.sum.size, sumSize) | getFlag(material.SpecDigest != e.sum.specDigest, sumSpecDigest) |
+		getFlag(material.Size != e.sum.size, sumSize) |
+		getFlag(material.SpecDigest != e.sum.specDigest, sumSpecDigest) |
 		getFlag(material.WriteID != e.nextSpec.writeID, sumOtherWrite)
 	e.appendSpec(kindContribution, flags)
 	e.sum.size, e.sum.specDigest = material.Size, material.SpecDigest
@@ -218,7 +219,8 @@ func (d *blockDecoder) readCommit(commit *RepairCommit) {
 	if d.requireValid(d.readSpec()&^(sumBatch|sumWrite|sumHolders) == 0); d.hasFailed {
 		return
 	}
-	*commit = RepairCommit{Spec: d.getRepairSpec(), Confirmed: placement.MemberSet(d.readUint(uint64(placement.AllMembers)))}
+	confirmed := placement.MemberSet(d.readUint(uint64(placement.AllMembers)))
+	*commit = RepairCommit{Spec: d.getRepairSpec(), Confirmed: confirmed}
 	copy(commit.Digest[:], d.readBytes(len(commit.Digest)))
 }
 
