@@ -26,6 +26,15 @@ type backlogPacer struct {
 	admittedUntil time.Time
 	// earliestDeferral is the earliest time of a frame deferred since admittedUntil changed, or zero.
 	earliestDeferral time.Time
+	// isActive is true from a deferral until a whole window has none.
+	isActive bool
+}
+
+// hasBacklog reports whether a paced backlog has not ended.
+func (p *backlogPacer) hasBacklog() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isActive
 }
 
 // selectFrames returns the admitted prefix of data, which is at offset of its segment.
@@ -36,7 +45,7 @@ func (p *backlogPacer) selectFrames(data []byte, offset int64) ([]byte, error) {
 	if size == len(data) || time.Since(nextTime) < pacingWindow {
 		return data, nil
 	}
-	if p.earliestDeferral.IsZero() || nextTime.Before(p.earliestDeferral) {
+	if p.isActive = true; p.earliestDeferral.IsZero() || nextTime.Before(p.earliestDeferral) {
 		p.earliestDeferral = nextTime
 	}
 	if size == 0 {
@@ -50,7 +59,7 @@ func (p *backlogPacer) selectFrames(data []byte, offset int64) ([]byte, error) {
 func (p *backlogPacer) advanceWindow() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.earliestDeferral.IsZero() {
+	if p.isActive = !p.earliestDeferral.IsZero(); !p.isActive {
 		return false
 	}
 	p.admittedUntil, p.earliestDeferral = p.earliestDeferral.Add(pacingWindow), time.Time{}

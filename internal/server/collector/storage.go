@@ -86,8 +86,12 @@ func (s *storage) getCopyFile(sender identity.Peer, segment msglog.Segment) stri
 // selectFrames returns the prefix of data that a sender who will retry may append at offset now.
 func (s *storage) selectFrames(sender identity.Peer, data []byte, offset int64) ([]byte, error) {
 	data, err := s.lateLogs.selectFrames(sender, data, offset)
-	if err != nil || s.pacer == nil || s.logBytes.Load() < maxUnpacedLogBytes && !s.space.needsPacing(s.directory) {
+	if err != nil || s.pacer == nil {
 		return data, err
+	}
+	// The audit also prunes the logs that have run ahead, so logBytes falls long before a backlog ends.
+	if s.logBytes.Load() < maxUnpacedLogBytes && !s.pacer.hasBacklog() && !s.space.needsPacing(s.directory) {
+		return data, nil
 	}
 	return s.pacer.selectFrames(data, offset)
 }
