@@ -312,6 +312,11 @@ func (f *fixture) createRebuild(id sharing.WriteID, slot int) (terms []payload) 
 		stripe, member := 1+index/placement.SharesPerStripe, index%placement.SharesPerStripe
 		spec.Helpers = append(spec.Helpers, sharing.Holder{Node: f.getNode(stripe, member).Node, Incarnation: 1, Stripe: stripe, Slot: sharing.Slot(member)})
 	}
+	return f.createRebuildTerms(spec)
+}
+
+func (f *fixture) createRebuildTerms(spec sharing.RebuildSpec) (terms []payload) {
+	id, target := spec.WriteID, getNodeParty(spec.Target.Node, spec.Target.Incarnation)
 	for _, helper := range spec.Helpers {
 		p := f.createItem(id, helper.Stripe, int(helper.Slot), target)
 		p.sender, p.Purpose, p.Rebuild = getNodeParty(helper.Node, 1), msglog.PurposeRebuild, spec

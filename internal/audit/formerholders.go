@@ -41,6 +41,10 @@ func (e *evaluator) checkFormerHolders(added []transfer) {
 			continue
 		}
 		for _, t := range added {
+			// This is the item of the dropped holding. A dropped holding of another item has its own flag.
+			if t.item == held.item && !t.purpose.IsContribution() {
+				continue
+			}
 			for _, end := range []party{t.sender, t.receiver} {
 				if end.isNode() && end.Node == held.holder.Node && e.mayBeRetiredAt(end, t.unixMicroseconds) {
 					e.addOverlap([]ClaimName{ClaimOneSlotPerNode}, t.unixMicroseconds,

@@ -108,25 +108,34 @@ func (e *evaluator) settleSum(specDigest factKey, target party) {
 	if !isItem || commitIndex < 0 && !isRebuild || commitIndex >= 0 && w.commits[commitIndex].item != sum {
 		return
 	}
-	if siteSpan := e.computeSpan(scopeSite, known); siteSpan.Rank != 0 && *siteSpan != *span {
-		return
+	// A regular sum gives its site only that item, and those of the helpers in the site.
+	isRegular := !slices.ContainsFunc(known, func(entry knowledge) bool {
+		return entry.received.regularity != termRegular
+	})
+	if !isRegular {
+		if siteSpan := e.computeSpan(scopeSite, known); siteSpan.Rank != 0 && *siteSpan != *span {
+			return
+		}
 	}
 	var digests termDigests
-	hasDigests := true
 	for _, entry := range known {
 		t := entry.received
 		if t.sender.isNode() {
 			w.getHolding(t.item, &t.sender)
 		}
-		if hasDigests = hasDigests && t.regularity == termRegular; hasDigests {
+		if isRegular {
 			digest, _ := getTermDigest(t)
 			digests |= digest
 		}
 		t.evidence = 0
 	}
 	held := w.getHolding(sum, &target)
+	// The holding names only its last sum, but a receipt of the previous one may recur.
+	if held.flags.containsAll(hasSum) && held.specDigest != digestPrefix(specDigest[:]) {
+		held.flags |= hasDroppedTerms
+	}
 	held.flags, held.specDigest = held.flags&^hasTermDigests|receivedItem|hasSum, digestPrefix(specDigest[:])
-	if hasDigests {
+	if isRegular {
 		held.flags, held.termDigests = held.flags|hasTermDigests, digests
 		held.specDigestEnd = digestPrefix(specDigest[len(held.specDigest):])
 	}

@@ -51,6 +51,20 @@ func TestStateDoesNotGrowWithSums(t *testing.T) {
 			require.LessOrEqual(t, c.measureRecords(), initialBytes+placement.SlotsPerStripe*maxSumBytes)
 		}
 	})
+	runWithCollector(t, "rebuilds from surviving shares of the same stripe", func(t *testing.T, c *collector) {
+		id := c.storeWrite()
+		c.runSteps(stepDuration)
+		initialBytes := c.measureRecords()
+		for range 3 {
+			spec := c.createRebuild(id, 0)[0].Rebuild
+			spec.Helpers[0] = sharing.Holder{Node: c.getNode(0, 1).Node, Incarnation: 1, Slot: 1}
+			c.logPayloads(c.createRebuildTerms(spec)...)
+			report := c.runSteps(stepDuration)
+			checkReport(t, report, proved)
+			require.Equal(t, placement.SharesPerStripe, report.Worst.Site.Rank)
+			require.LessOrEqual(t, c.measureRecords(), initialBytes+maxSumBytes)
+		}
+	})
 	runWithCollector(t, "failed and repeated repairs, whose ends arrive in any order", func(t *testing.T, c *collector) {
 		id, target := c.storeWrite(), c.getNode(1, spareMember)
 		c.runSteps(stepDuration)
@@ -90,6 +104,40 @@ func TestStateDoesNotGrowWithSums(t *testing.T) {
 		lateTerm.SetPayload(nil)
 		require.NoError(t, c.writers[lateTerm.sender].AppendMaterial(&lateTerm.Material))
 		checkReport(t, c.runSteps(stepDuration), statuses{ClaimOneSlotPerNode: StatusGap})
+	})
+}
+
+func TestLateClientLogIsProvedAfterManyReplacementsOfAHolder(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "the send names a retired incarnation", func(t *testing.T, c *collector) {
+		c.isDelayed[testClient] = true
+		id := c.storeWrite()
+		for range 8 {
+			c.runSteps(stepDuration)
+			dead := c.getNode(1, 0)
+			c.killNode(dead)
+			c.logRepair(c.createRepair(id, c.startReplacement(dead)))
+		}
+		c.runSteps(stepDuration)
+		clear(c.isDelayed)
+		checkReport(t, c.settleAudit(), reconstructed)
+	})
+}
+
+func TestRepeatedReceiptOfAnEarlierSumIsProved(t *testing.T) {
+	t.Parallel()
+	runWithCollector(t, "both sends precede the second receipt by a round", func(t *testing.T, c *collector) {
+		id := c.storeWrite()
+		terms := slices.Concat(c.createRebuild(id, 0), c.createRebuild(id, 0), c.createRebuild(id, 0))
+		c.logPayloads(terms...)
+		for _, term := range terms {
+			c.logSend(term)
+		}
+		c.runSteps(stepDuration)
+		for _, term := range terms {
+			c.logReceipt(term)
+		}
+		checkReport(t, c.settleAudit(), proved)
 	})
 }
 
