@@ -50,6 +50,7 @@ type Continuous struct {
 	// roundCount is that of the last commit.
 	roundCount  uint64
 	maxGapCount int
+	assignment  assignment
 }
 
 // OpenContinuous creates directory if it is absent, and locks it until [Continuous.Close].
@@ -120,6 +121,7 @@ func (c *Continuous) RunRound(ctx context.Context, options Options) (*Report, er
 	if err != nil {
 		return nil, err
 	}
+	c.assignment.addRound(a.startedAt, a.report.Own)
 	return &a.report, c.publishState(ctx, a.report.PrunableFiles)
 }
 

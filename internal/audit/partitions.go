@@ -37,6 +37,47 @@ func (r *PartitionReport) isValid() bool {
 	})
 }
 
+// getSeverity returns the index in statusOrder of the worst claim. All proofs have that of StatusReconstructed.
+func (r *PartitionReport) getSeverity() int {
+	severity := slices.Index(statusOrder, StatusReconstructed)
+	for _, claim := range r.Claims {
+		severity = max(severity, slices.Index(statusOrder, claim.Status))
+	}
+	return severity
+}
+
+// hasSoundViolation reports whether r has a violation that the absence of a part of a log cannot explain.
+func (r *PartitionReport) hasSoundViolation() bool {
+	isViolated := func(claim Claim) bool { return claim.Status == StatusViolated }
+	return slices.ContainsFunc(r.Claims, isViolated) && !slices.ContainsFunc(r.Claims, func(claim Claim) bool {
+		return claim.Name == ClaimLogIntegrity && isViolated(claim)
+	})
+}
+
+// assignment describes the rounds of one process since its Options.Partition last changed.
+type assignment struct {
+	// startedAt is the start of the first. Senders may have deleted earlier logs that only this collector has.
+	startedAt time.Time
+	// report is that of the last, or nil.
+	report *PartitionReport
+}
+
+// addRound records the result of a round that started at startedAt.
+func (s *assignment) addRound(startedAt time.Time, report *PartitionReport) {
+	if s.report == nil || s.report.Assigned != report.Assigned {
+		s.startedAt = startedAt
+	}
+	s.report = report
+}
+
+// isSupersededBy reports whether the collector of peer has all the evidence that this one had at s.startedAt.
+// One with an empty data directory, or without a part of a log, has a worse or a later finding.
+func (s *assignment) isSupersededBy(peer *PartitionReport, options *Options) bool {
+	return s.report != nil && s.report.Assigned == options.Partition && !peer.Until.Before(s.startedAt) &&
+		peer.getSeverity() <= s.report.getSeverity() &&
+		peer.AffectedUntil.Sub(s.report.AffectedUntil) <= options.TimeMargin
+}
+
 // peerState is what the saved state knows of another collector.
 type peerState struct {
 	// Report is the latest, and arrived at RepliedAt.
@@ -60,21 +101,38 @@ func (s *partitionState) getAuditedPartition() writerange.Partition {
 	return (^s.ForeignCells).ListPartitions()[0]
 }
 
-// updatePartition applies Options.Partition and Options.Peers at the start of a collector's round. It
-// gives up a write only once another collector is assigned to it, because nothing can restore its record.
-func (a *auditor) updatePartition(isNewState bool) error {
-	r, foreignCells := a.round, ^a.options.Partition.GetCells()
-	if r.Partitions.ForeignCells&^foreignCells != 0 {
+// checkPartition returns an error unless the state has all writes of partition.
+func (s *partitionState) checkPartition(partition writerange.Partition) error {
+	if s.ForeignCells&partition.GetCells() != 0 {
 		return fmt.Errorf("the state has only the partition %v, which does not contain the partition %v; "+
 			"correct the configuration, or copy the data directory of a collector that has it",
-			r.Partitions.getAuditedPartition(), a.options.Partition)
+			s.getAuditedPartition(), partition)
+	}
+	return nil
+}
+
+// CheckPartition returns an error if the state has given up writes of partition, so that each round would fail.
+func (c *Continuous) CheckPartition(partition writerange.Partition) error {
+	var saved progress
+	_, _ = loadProgress(c.database, &saved) // Each round reports a state that is unreadable.
+	return saved.Partitions.checkPartition(partition)
+}
+
+// updatePartition applies Options.Partition and Options.Peers at the start of a collector's round. Nothing can
+// restore the record of a write, so it gives one up only to an assigned collector that supersedes own.
+func (a *auditor) updatePartition(isNewState bool, own *assignment) error {
+	r, foreignCells := a.round, ^a.options.Partition.GetCells()
+	if err := r.Partitions.checkPartition(a.options.Partition); err != nil {
+		return err
 	}
 	peers, assignedCells := map[string]peerState{}, writerange.CellSet(0)
 	for address, report := range a.options.Peers {
 		peer, isKnown := r.Partitions.Peers[address]
 		if report != nil && report.isValid() {
 			peer, isKnown = peerState{Report: *report, RepliedAt: a.startedAt}, true
-			assignedCells |= report.Assigned.GetCells() & report.Audited.GetCells()
+			if own.isSupersededBy(report, &a.options) {
+				assignedCells |= report.Assigned.GetCells() & report.Audited.GetCells()
+			}
 		}
 		if peer.IsSilent = a.startedAt.Sub(peer.RepliedAt) > a.options.TimeMargin; isKnown {
 			peers[address] = peer
@@ -169,19 +227,26 @@ func (a *auditor) combinePartitions() {
 		if !r.Partitions.ForeignCells.ContainsCell(cell) {
 			continue
 		}
-		until, checkedUntil, isCovered := r.findCellCoverage(cell)
+		var until, checkedUntil time.Time
+		isCovered := false
+		for _, address := range a.selectCellReports(cell) {
+			peer := r.Partitions.Peers[address]
+			until, checkedUntil = getLater(until, peer.Report.Until), getLater(checkedUntil, peer.Report.CheckedUntil)
+			usedAddresses[address] = true
+		}
+		for address, peer := range r.Partitions.Peers {
+			if peer.Report.Audited.GetCells().ContainsCell(cell) && !peer.IsSilent {
+				isCovered = isCovered || peer.Report.CheckedUntil.Unix() > 0
+				if peer.Report.hasSoundViolation() {
+					usedAddresses[address] = true
+				}
+			}
+		}
 		own.CheckedUntil, report.Until = getEarlier(own.CheckedUntil, until), getEarlier(report.Until, checkedUntil)
 		if !isCovered {
 			uncoveredCells |= 1 << cell
 		} else if own.Until.Sub(checkedUntil) > a.options.TimeMargin {
 			lateCells |= 1 << cell
-		}
-		// The last report of a dead collector may have a gap that a later log has ended.
-		for address, peer := range r.Partitions.Peers {
-			if peer.Report.Audited.GetCells().ContainsCell(cell) && (peer.Report.hasViolation() && !peer.IsSilent ||
-				checkedUntil.Sub(peer.Report.CheckedUntil) <= a.options.TimeMargin) {
-				usedAddresses[address] = true
-			}
 		}
 	}
 	for _, address := range slices.Sorted(maps.Keys(usedAddresses)) {
@@ -195,20 +260,26 @@ func (a *auditor) combinePartitions() {
 	report.IsProved = report.GetFailure() == nil
 }
 
-func (r *PartitionReport) hasViolation() bool {
-	return slices.ContainsFunc(r.Claims, func(claim Claim) bool { return claim.Status == StatusViolated })
-}
-
-// findCellCoverage returns the latest times of any report of cell. isCovered is false unless one of
-// its collectors answers with a proof.
-func (r *round) findCellCoverage(cell int) (until, checkedUntil time.Time, isCovered bool) {
-	for _, peer := range r.Partitions.Peers {
-		if report := &peer.Report; report.Audited.GetCells().ContainsCell(cell) {
-			until, checkedUntil = getLater(until, report.Until), getLater(checkedUntil, report.CheckedUntil)
-			isCovered = isCovered || !peer.IsSilent && report.CheckedUntil.Unix() > 0
+// selectCellReports returns the addresses of the best among the current reports of cell. Each proof rests on
+// the logs of its collector alone, so it holds although another collector has missed some of them.
+func (a *auditor) selectCellReports(cell int) (addresses []string) {
+	peers := a.round.Partitions.Peers
+	var checkedUntil time.Time
+	for address, peer := range peers {
+		if peer.Report.Audited.GetCells().ContainsCell(cell) {
+			addresses, checkedUntil = append(addresses, address), getLater(checkedUntil, peer.Report.CheckedUntil)
 		}
 	}
-	return until, checkedUntil, isCovered
+	// The last report of a dead collector may have a gap that a later log has ended.
+	addresses = slices.DeleteFunc(addresses, func(address string) bool {
+		return checkedUntil.Sub(peers[address].Report.CheckedUntil) > a.options.TimeMargin
+	})
+	getSeverity := func(address string) int { return new(peers[address].Report).getSeverity() }
+	lowestSeverity := len(statusOrder)
+	for _, address := range addresses {
+		lowestSeverity = min(lowestSeverity, getSeverity(address))
+	}
+	return slices.DeleteFunc(addresses, func(address string) bool { return getSeverity(address) > lowestSeverity })
 }
 
 // addPeer adds the findings of the collector at address that r lacks.

@@ -172,11 +172,14 @@ func TestPartitionsGiveOneVerdict(t *testing.T) {
 		require.Equal(t, []int{2, 1}, []int{countKeys(prefixWrite), countKeys(prefixAwaited)})
 
 		second.partition, second.isDown = parsePartition(t, "2/2"), false
-		require.EqualValues(t, 1, s.runSteps(2*stepDuration).History.WriteCount)
+		// The unmatched receipt delays the proof of the second collector, and with it the transfer.
+		require.EqualValues(t, 1, s.runSteps(2*testMargin+2*stepDuration).History.WriteCount)
 		require.Equal(t, []int{1, 0}, []int{countKeys(prefixWrite), countKeys(prefixAwaited)})
 		checkReport(t, s.runSteps(2*testMargin+2*stepDuration), statuses{ClaimMatching: StatusGap})
 
 		first.partition = writerange.Partition{}
 		require.ErrorContains(t, s.runRound(first), "only the partition 1/2")
+		require.ErrorContains(t, first.continuous.CheckPartition(first.partition), "only the partition 1/2")
+		require.NoError(t, first.continuous.CheckPartition(parsePartition(t, "2/4")))
 	})
 }

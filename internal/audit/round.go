@@ -158,7 +158,7 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 		clear(a.lives)
 	}
 	if err == nil && a.isCollectorRound() {
-		err = a.updatePartition(!isSaved && !r.isImport)
+		err = a.updatePartition(!isSaved && !r.isImport, &c.assignment)
 	}
 	return a, err
 }

@@ -115,6 +115,10 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	if err != nil {
 		return err
 	}
+	// A sender with a full disk would delete segments that no collector of their partition has.
+	if err := state.CheckPartition(settings.Partition); err != nil {
+		return errors.Join(err, state.Close())
+	}
 	state.IsUploading, state.BeforePrune = s.storage.uploads.isUploading, s.reads.addSegments
 	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
