@@ -16,6 +16,8 @@ A full node should serve 5 s after a start, in 350 MiB, and one with 10 times th
 
 Elapsed time until serving fell from 7.3 s to about 4.7. A heap growth of 36 MiB instead of 20%, with 4 workers instead of 6, lowered the peak from 309 to 272 MiB. Products without division halved the hash of a catch-up, from 8.9 to 4.6 ns for each record.
 
+The dense node took 117 CPU-s on those busy cores, and misses 20 s. Each record is read, decrypted, decoded and hashed twice, and causes 3 cache misses; the profile is flat. Only the first two options below would gain much.
+
 ## Not built
 
 |Option|Why|
