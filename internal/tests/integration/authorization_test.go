@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -275,18 +276,38 @@ func TestReadOnlyClientHasADelegateResolveAPromise(t *testing.T) {
 	})
 }
 
+// acceptRecorder lists the voters to which a writer sends its accept.
+type acceptRecorder struct {
+	register.Environment
+	voters []placement.NodeID
+}
+
+func (r *acceptRecorder) Send(node placement.NodeID, call register.Call) {
+	if call.GetType() == protocol.TypeAccept {
+		r.voters = append(r.voters, node)
+	}
+	r.Environment.Send(node, call)
+}
+
 // Without a worker no delegate runs a ballot. Every read quorum has the accept, so only the write-back helps.
 func TestReadOnlyClientWritesAnAbandonedProposalBack(t *testing.T) {
 	runCluster(t, clusterOptions{lacksWorker: true}, func(t *testing.T, c *cluster) {
 		reader, pool := c.openRestrictedClient("read:app"), c.openPeerPool(c.createRestrictedPeer("read:app"))
 		oldValue, newValue := generateValue(smallSecretSize), generateValue(smallSecretSize)
+		var recorder *acceptRecorder
 		path := c.crashWrappedWriter("app", crashPoint{protocol.TypeAccept, 2 * placement.WriteMemberCount}, oldValue, newValue,
-			func(environment register.Environment) register.Environment { return uniformEnvironment{environment} })
+			func(environment register.Environment) register.Environment {
+				recorder = &acceptRecorder{Environment: uniformEnvironment{environment}}
+				return recorder
+			})
 		layout := c.getLayout(path)
-		c.killNodes(listSiteNodes(int(layout.Primaries[3]))...)
+		otherGroups := slices.DeleteFunc(slices.Clone(layout.Primaries[:]), func(group placement.GroupID) bool {
+			return slices.ContainsFunc(recorder.voters, func(voter placement.NodeID) bool { return voter.Group == group })
+		})
+		require.Len(t, otherGroups, 2, "the accept went to %v", recorder.voters)
+		c.killNodes(listSiteNodes(int(otherGroups[1]))...)
 		var reply register.ReadReply
-		for index := range 2 * placement.WriteMemberCount {
-			voter := layout.GetNode(index/placement.WriteMemberCount, index%placement.WriteMemberCount)
+		for _, voter := range recorder.voters {
 			waitUntil(t, "the voter has the proposal", func() error {
 				reply = register.ReadReply{}
 				c.callForReply(pool, voter, &register.ReadRequest{Key: layout.Key, Path: path, NeedsState: true}, &reply)
@@ -300,7 +321,7 @@ func TestReadOnlyClientWritesAnAbandonedProposalBack(t *testing.T) {
 			// A write-back with the right ballot and another state must not store that state.
 			forged := &register.AcceptRequest{Path: path, Proposal: *reply.Accepted, Certificate: reply.Certificate}
 			forged.Proposal.State.DeletedAt = 1
-			c.verifyFailure(pool, layout.GetNode(1, 9), forged, denialMessage)
+			c.verifyFailure(pool, layout.GetNode(slices.Index(layout.Primaries[:], recorder.voters[0].Group), 9), forged, denialMessage)
 		}
 		waitUntil(t, "the reader returns the new value", func() error {
 			secret, err := reader.Get(t.Context(), path)
