@@ -27,21 +27,24 @@ func NewMonitoredLog(log AccessLog) *MonitoredLog { return &MonitoredLog{AccessL
 
 // StartAppend implements [AccessLog]. Its receipt reads record after a failure.
 func (m *MonitoredLog) StartAppend(record *accesslog.Record) accesslog.Receipt {
-	return &monitoredReceipt{log: m, receipt: m.AccessLog.StartAppend(record), record: record}
+	failure := m.failedRecord.Load()
+	return &monitoredReceipt{log: m, receipt: m.AccessLog.StartAppend(record), record: record, earlierFailure: failure}
 }
 
 type monitoredReceipt struct {
 	log     *MonitoredLog
 	receipt accesslog.Receipt
 	record  *accesslog.Record
+	// earlierFailure is the only failure that a success disproves, because a read awaits its receipt late.
+	earlierFailure *accesslog.Record
 }
 
 func (r *monitoredReceipt) WaitUntilDurable() error {
 	err := r.receipt.WaitUntilDurable()
 	if err != nil {
 		r.log.failedRecord.Store(new(*r.record))
-	} else if r.log.failedRecord.Load() != nil {
-		r.log.failedRecord.Store(nil)
+	} else if r.earlierFailure != nil {
+		r.log.failedRecord.CompareAndSwap(r.earlierFailure, nil)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -165,4 +166,28 @@ func TestStalledPatchDoesNotDelayLaterOnes(t *testing.T) {
 		patches.Wait()
 		require.Less(t, time.Since(startedAt), stallTime+3*time.Second)
 	})
+}
+
+func TestReadThatBeginsAStallReturnsNoSecret(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := &accesslog.Queue{Timeout: AccessLogTimeout, WriteLines: func([]byte) error {
+			<-t.Context().Done()
+			return nil
+		}}
+		runSteps(t, NewHandler(delayedStore{}, testTokens, log, 1), []step{{"GET", dataRoute, "", 503, "access log"}})
+	})
+}
+
+func TestEarlierRecordOfASlowReadDoesNotRestoreReadiness(t *testing.T) {
+	disk := new(gatewaytest.Log)
+	log := NewMonitoredLog(disk)
+	earlier := log.StartAppend(&accesslog.Record{})
+	disk.Err = syscall.ENOSPC
+	require.Error(t, log.StartAppend(&accesslog.Record{}).WaitUntilDurable())
+	require.NoError(t, earlier.WaitUntilDurable())
+	require.False(t, log.IsWritable())
+
+	disk.Err = nil
+	require.NoError(t, log.StartAppend(&accesslog.Record{}).WaitUntilDurable())
+	require.Nil(t, log.failedRecord.Load())
 }
