@@ -26,7 +26,7 @@ const (
 	faultDuration   = 4 * time.Second
 	splitRoundCount = 3
 	// repairBytesPerSecond makes a repair in repairSite last long enough to be interrupted.
-	repairBytesPerSecond = 700_000
+	repairBytesPerSecond = 150_000
 )
 
 func (s *scenario) holdFault() { s.sleepFor(faultDuration) }
