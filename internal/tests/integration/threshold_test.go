@@ -13,6 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
@@ -95,9 +96,11 @@ func TestReadToleratesWrongShares(t *testing.T) {
 		}
 		// forgeShares returns the 16 shares of another secret, with a valid tag for the same write.
 		forgeShares := func(genuine register.Share) (forged []register.Share) {
-			split, err := sharing.SplitSecret(rand.NewChaCha8([32]byte{}), paths[genuine.WriteID], genuine.WriteID, make([]byte, smallSecretSize))
-			if err != nil {
-				t.Error(err)
+			envelope := make([]byte, writerkey.Overhead+smallSecretSize)
+			split, err := sharing.SplitSecret(rand.NewChaCha8([32]byte{}), paths[genuine.WriteID], genuine.WriteID, envelope)
+			// A reader never combines shares of different lengths.
+			if err != nil || len(split.Items[0][0]) != len(genuine.Data) {
+				t.Errorf("the forged split has the error %v, or another item size than %d", err, len(genuine.Data))
 				return nil
 			}
 			for stripe := range uint8(placement.StripeCount) {
