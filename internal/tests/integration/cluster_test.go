@@ -57,6 +57,8 @@ const (
 type clusterOptions struct {
 	// hasHandoffSite adds a fifth site. Without it, every group holds a stripe of every path.
 	hasHandoffSite bool
+	// regions, if set, has one letter for each site, which names its region.
+	regions string
 	// lacksWorker omits the client that runs the ballots of nodes, as a gateway does.
 	lacksWorker bool
 	// hasLiars puts liarMember of each group behind a proxy.
@@ -192,9 +194,11 @@ func (c *cluster) createMap() {
 	if c.options.hasHandoffSite {
 		siteCount++
 	}
+	regions := cmp.Or(c.options.regions, "01234"[:siteCount])
+	siteCount = len(regions)
 	sites, groups := make([]placement.Site, siteCount), make([]placement.Group, siteCount)
 	for site := range siteCount {
-		sites[site] = placement.Site{Name: fmt.Sprintf("site%d", site), Region: fmt.Sprintf("region%d", site)}
+		sites[site] = placement.Site{Name: fmt.Sprintf("site%d", site), Region: fmt.Sprintf("region%c", regions[site])}
 		groups[site].Site = site
 		for _, id := range listSiteNodes(site) {
 			groups[site].Addresses[id.Member] = netip.AddrPortFrom(c.getNodeAddress(id), publicPort).String()
