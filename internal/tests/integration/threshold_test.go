@@ -96,8 +96,8 @@ func TestReadToleratesWrongShares(t *testing.T) {
 		}
 		// forgeShares returns the 16 shares of another secret, with a valid tag for the same write.
 		forgeShares := func(genuine register.Share) (forged []register.Share) {
-			envelope := make([]byte, writerkey.Overhead+smallSecretSize)
-			split, err := sharing.SplitSecret(rand.NewChaCha8([32]byte{}), paths[genuine.WriteID], genuine.WriteID, envelope)
+			random, envelope := rand.NewChaCha8([32]byte{}), make([]byte, writerkey.Overhead+smallSecretSize)
+			split, err := sharing.SplitSecret(random, paths[genuine.WriteID], genuine.WriteID, envelope)
 			// A reader never combines shares of different lengths.
 			if err != nil || len(split.Items[0][0]) != len(genuine.Data) {
 				t.Errorf("the forged split has the error %v, or another item size than %d", err, len(genuine.Data))
