@@ -79,3 +79,7 @@ A format field would have to be in items, contributions, rebuild orders and the 
 - `Format` began as an integer with a text form. The TOML library stores `item_format = 7` in such a type without calling its parser, so it is a string.
 - Three tests depended on long items to fill a disk or a repair budget, or matched a size only through rounding. They now write the same item bytes as before.
 - The timing comparison lost its seeded leak with items of 72 B (z = 3.8). With 552 B it shows 3.9–5.3 against 0.5–0.9 without the leak, on a busy machine, so its limit of 4.5 is marginal there.
+
+## Tests that the shorter items weakened
+
+`TestReadToleratesWrongShares` forged shares of a secret without its envelope. Full-size items of both had 384 bytes, but compact ones have 72 and 88, and a reader never combines two lengths. The test now asserts equal lengths. The promise check interrupts a repair whose duration came from a byte budget; that budget fell from 700,000 to 150,000 by calculation.

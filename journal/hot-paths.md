@@ -54,3 +54,7 @@ The run with the most steal missed the target.
 - **Overlapping a ballot's confirmation with the next prepare** would save one of the 7 round trips of the worst case.
 - **The writer's evidence of its items in the command** would save two, and 80 messages a ballot. It changes the rules of `late_write.pml`.
 - Without workers, each client's turn takes 4 round trips, so about 20 distant writers of one path would reach the timeout.
+
+## Independent test
+
+A model tester ran 50 processes in 5 delayed sites on 2 overloaded cores, twice for about 2 minutes, with 70% of the requests on 4 paths at a time. Gateways, clients, nodes and sites were killed, paused or isolated. All 748 histories of 8,875 operations, 1,548 of them check-and-sets, were linearizable. The checker first rejected 15 paths, because it predated the rule that a purged path has version 0 over HTTP. The load was too low, and the machine too busy, to judge latency.

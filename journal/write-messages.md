@@ -66,3 +66,15 @@ The write floor of the placement and of `bench` counted two round trips. With th
 The register and the coordinator are 2% of the CPU time of the mix, so little is left there. `BenchmarkRead` and `BenchmarkPut` of the coordinator count their allocations. Reusing the replies that no operation retains, and keeping estimates on the stack, took a read from 13.1 to 9.5 KB and a put from 91 to 68 KB. No gain in time was measured.
 
 A client distrusted a node for 2 s after it had lacked an item. With one read of a replacement every 3 s, each read then cost a second round trip. The period now doubles up to 16 s, which leaves 2 such reads in a refill of 2 minutes instead of 39.
+
+## Independent test
+
+A model tester looked for a guarantee that needs the late notices, and found none.
+
+|Set-up|Result|
+|-|-|
+|40 processes in 4 sites, 10 to 80 ms apart. 12 puts and purges through one gateway; SIGKILL for it and two sites at the last acknowledgement, for each of the 6 pairs|Reads and the listing were current|
+|The same with all nodes killed, and `recover` on two sites, twice|Current. In the one run whose disks were inspected, the farthest site lacked the record of each of 7 sampled puts|
+|Virtual time, every notice lost: only the 8 share holders; degraded shares in the farthest site; only that site; a power loss; two sites rolled back or wiped; deaths in the farthest site|No stale read; the farthest site alone refuses|
+
+With every notice lost, the farthest site erased the previous items after 13 s, or 17 s with two sites down, and repaired two dead homes after 13 s. It learns the commit from the comparison of groups or a worker's ballot, so the 20 s of the erasure start that much later.

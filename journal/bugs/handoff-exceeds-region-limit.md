@@ -44,3 +44,5 @@ All three parts. `register.PlanCycleBreak` simulates the secret's moves under ea
 **The hole was wider than listed.** `TestEveryMoveKeepsTheRegionLimitAndEnds` enumerates all targets over 8 sites. Under the former rule it fails without any lost group: a write that is two moves behind the map could enter a full region before another stripe had left it. With two further sites in new regions, every enumerated cycle is broken.
 
 **Cost.** In the 6-site example, `rebalance` now ends with an error that names the secret, which keeps 2 + 1 + 1 stripes until it is put again.
+
+**On a cluster.** `integration.TestMoveBesideALostPrimaryGroupKeepsTheRegionLimit` runs the 6-site example, and fails under the former rule. With a seventh site in a fourth region, one run ended without an error. Drains and losses beside 40 puts from a site's outage ended too, in 4 runs on 6 sites.
