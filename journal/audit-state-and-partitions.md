@@ -63,3 +63,21 @@ A sender with a full disk deleted a segment that one collector had. With partiti
 ## A day without collectors
 
 No code discarded an unshipped log. The disk rule lacked the log: 1.4 GB a day beside live bytes that compact items had just cut to a third. It now has two days. Backlogs were paced only with under 16 GiB available, so on a larger disk the small logs of the nodes could run hours ahead of the gateways', and every unmatched receipt would have entered the state. Pacing now also starts at 2 GiB of unpruned logs; this was reasoned, not measured. [The stall at the reserve](bugs/collector-stalls-at-its-reserve.md) has its own entry.
+
+## Independent test
+
+A model that wrote none of this found these by reading. All but the last have a test that failed before the fix.
+
+|Find|Fix|
+|-|-|
+|One collector of a partition misses logs, by an outage with two deaths in a group, full senders or a wipe. Its gap or violation then entered every verdict for good, although the other one had a proof|A partition counts with its best current report|
+|A state gave up its only records to a collector with an empty directory|The receiver must have audited past the giver's start, without a worse or later finding|
+|A rebuild sum with a surviving share of the same stripe was never settled: about 900 B for each item, not 25|A regular sum needs no test of the site's span|
+|A repeated receipt of an item's earlier sum violated `matching`|A second settled sum counts as dropped terms|
+|A late client log left a permanent gap after 8 replacements of a holder|The item of the dropped holding is no new material|
+|Pacing from 2 GiB ended whenever the audit pruned the logs that had run ahead|It lasts until a window has no deferral|
+|A collector that was assigned more than its state confirmed segments for those partitions|It refuses to start|
+
+Unmatched further sums change no span, but `matching` does not cover them. That and the transcripts before format 5 are now listed as assumptions.
+
+40 random histories of failed, repeated and late sums ended proved. On 50 nodes with three collectors in two partitions, one on 16 MiB, two deaths during the outage of one left a gap only in its own verdict. A site's rebuild with paused and isolated nodes then had no violation, and only the gap of the lost site. Not run on processes: a wipe, an uncovered partition, and a collector at its reserve.
