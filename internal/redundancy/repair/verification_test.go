@@ -146,5 +146,5 @@ func TestUnreadableBindingsAreNotOverwritten(t *testing.T) {
 	f.faults.FailReads(nil)
 	reopened, err := replica.Open(f.Replica.Options)
 	require.NoError(t, err)
-	require.True(t, reopened.GetBindings(f.name.WriteID).Covers(expected))
+	require.Equal(t, expected, reopened.GetBindings(f.name.WriteID))
 }
