@@ -54,3 +54,14 @@ I had judged those page writes cheap from a node's own disk. A helper then saw t
 Nearly all of those items were replaced by a put, where no death is being answered. They now get 10 minutes, in which a small store compacts them; a refresh or destroy keeps 20 s. One such node's writes, emulated for 20 virtual minutes, made 86,454 erasure writes in the last 10 with one delay, and 9 with two. A full node compacts too rarely to gain much. **The cluster was not measured again with this change**, and a run shorter than 5 minutes sees no deferred erasure at all.
 
 The cost is up to 0.05 secrets a year: a put replaces 12% of the writes that await their refresh for 20 minutes, and their window is then at most that of the 30-minute row.
+
+## Independent test
+
+A model tester found no loss and no stale read. All but the last row predate the second delay.
+
+|Test|Result|
+|-|-|
+|The crash model, now also requiring that no obsolete value stays and none counts as damage; 600 new seeds, and 60 under the race detector|Passed. Two exceptions: a completely full disk postpones erasure, and the truncation of a torn tail is not synced|
+|Cached and batched reads beside commits, erasure after 5 ms, scrubs and scans, under the race detector|42,261 reads, none stale or wrong|
+|`retired-disks-recover-secrets`|0 of 1,000 secrets after 20 deaths|
+|40 nodes of 3cb27eb with a dead rack, upgraded; 2 more racks and a site killed under writes; all killed; `recover --all`|1,501 recovered, none failed; no wrong answer or damage report; audit PROVED|

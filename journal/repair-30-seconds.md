@@ -96,3 +96,10 @@ A model tester found that a lost record of bindings reopened the lease only in m
 
 A repair allocates about 10 KB for each item, so a full node collects twice a second. I suspect those collections of the remaining tail
 inside the site, but did not test it.
+
+## Independent test
+
+A model tester found one fault. A start that met a lost record of bindings reopened the lease only in memory, and then removed the evidence. A second start before the recovery ended trusted a disk that lacked up to 1,024 bindings. The open lease is now stored first (`TestLeaseStaysOpenAcrossRestartsAfterACorruptRecordOfBindings`). By reading, one case remains: a scrub deletes the first or last record, and the node stops before its next compaction of the bindings. The grant quorum tolerates one such member.
+
+- **Host probes,** on 40 processes in namespaces, built with a delay of 12 s. A kill with a restart after 5 s, a pause of 7 s and a cut of 1.5 s rebuilt no item. A cut of 8 s rebuilt 3,099.
+- **`repair-falls-behind-under-overload`:** 33 deaths at twice the capacity left no stripe beyond local repair, and all 2,000 secrets read.
