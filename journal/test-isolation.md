@@ -52,3 +52,7 @@ The cluster tests spent 38% of their CPU time in the kernel. `perf` on three of 
 |`GOMAXPROCS=4`|50, 41|9, 6|
 
 So `scripts/isolate-tests` starts one process for each test, and `cputest` sets its threads to its reservation. Fixed shards were not tried, because the lock files already balance the load. A panic now also ends only one test.
+
+## One thread under the race detector
+
+`ThreadSanitizer: CHECK failed` also ended the unit tests of `signedset` once. In `runtime/time.go`, all timers of a bubble share one race context, and `maybeRunChan` uses it from the calling thread, so two threads can use it at once (by reading; no minimal reproduction). The unit tests now run with `-cpu 1`, each in its own process. The detector follows happens-before, so it needs no parallel execution, but it sees fewer interleavings.
