@@ -7,5 +7,6 @@ Model testers wrote these scripts. Neither the build nor the tests use them, and
 |`finds/`|The scripts of open bugs. Commit 4434d3a has those of the fixed ones|
 |`adapted/`|Earlier scripts and the history checker, adapted to exit code 9, to purged paths and to the stricter group recovery; and two scripts for disk faults|
 |`harnesses/`|Loads and checkers|
+|`suspension/`|Spin models of [region failover](../region-failover.md), which is not built|
 
 Run `SOURCE_DIRECTORY=$PWD journal/_scripts/finds/NAME/run.sh BINARY` from the project's root. Exit code 0 means right behaviour, 1 the bug, and 2 a failed set-up. `CONTROL=1` omits the trigger of a find. Some scripts need root, and one needs the program of 669c360 in `RELEASED_BINARY`.
