@@ -59,3 +59,23 @@ The median write takes about 40% longer, and a run 10% more CPU time. The likely
 |Library write|34, 27, 24|28, 25, 24|74, 61, 53|63, 55, 51|
 
 The import took 10.3, 9.5 and 9.0 s before, and 10.9, 10.0 and 9.8 s after: 5 to 9% longer in each pair. The runs had no fault, so they do not show the added round trip of completing another client's write.
+
+## Rack loss on one machine
+
+The command was `scripts/rack-loss-benchmark BINARY DIRECTORY 100000 kill:4800:0`. 120 nodes in 12 delayed sites share 32 AMD EPYC vCPUs, with 100,000 secrets and 4,800 operations a second. The floors are 43 ms for reads and 234 ms for writes. Cells list three alternating runs.
+
+|Measure|`c3b60fa8`|`3cb27eb`|
+|-|-|-|
+|Read p99, quiet, ms|56.3, 55.0, 49.7|267, 222, 220|
+|**Read p99, in repair, ms**|**58.3, 54.0, 51.9**|342, 330, 293|
+|Write p99, quiet, ms|313, 333, 287|588, 641, 630|
+|Write p99, in repair, ms|300, 304, 288|854, 999, 1,102|
+|Repair of 22,500 to 24,200 items, s|7.2, 6.8, 7.0|12.0, 12.9, 13.3|
+|Failed requests and wrong answers|0, 0, 0|0, 0, 0|
+|Steal time, vCPU-seconds|19, 5, 2|20, 15, 3|
+
+**The read p99 in repair misses its target of 52 ms in two of three runs, and the write p99 misses 1.15 × floor (269 ms) in all.** The read target of 1.05 × quiet is met: 1.04, 0.98 and 1.04. `3cb27eb` misses all three.
+
+Each commit ran with its own load generator and local-cluster CPU placement. Both became cheaper, so part of the gain is the testbed's. A run this short sees no deferred erasure of overwritten items.
+
+Earlier, 4434d3a against fede791 had a write p99 in repair of 542, 576, 513 against 786, 764, 529 ms. A later breakdown by phase put the tail in stores that wait for late homes, not in the quorum of 8 (inferred, not ablated).
