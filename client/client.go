@@ -54,11 +54,10 @@ func Open(configFile string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return OpenConfig(settings)
+	return openConfig(settings)
 }
 
-// OpenConfig is [Open] for a configuration that is already loaded.
-func OpenConfig(settings *config.Client) (*Client, error) {
+func openConfig(settings *config.Client) (*Client, error) {
 	writerKeys, err := openWriterKeys(settings)
 	if err != nil {
 		return nil, err

@@ -19,17 +19,26 @@ type ScanOptions struct {
 	IncludesSoftDeleted bool
 }
 
-type (
-	// ScanPage is a result of [Client.ScanPaths].
-	ScanPage = listing.CandidatePage
-	// ScannedPath is an element of a [ScanPage].
-	ScannedPath = listing.CandidatePath
-)
+// ScannedPath is an element of a [ScanPage].
+type ScannedPath struct {
+	Path string
+	// IsRangeMissing is true if the key range of Path had no read quorum.
+	IsRangeMissing bool
+}
+
+// ScanPage holds, in byte order, every path of its interval that has a secret, and possibly others.
+type ScanPage struct {
+	Paths []ScannedPath
+	// MissingRanges holds the key ranges without a read quorum, for which Paths may be incomplete.
+	MissingRanges []int
+	// Next is the start of the next page, or empty on the last page.
+	Next string
+}
 
 // ScanPaths is a recursive [Client.List] for a program that then reads each path. A page may hold
 // paths without a secret, so no unfinished write fails it. A key range without a read quorum does
 // not fail it either: the page is complete only if its MissingRanges is empty.
-func (c *Client) ScanPaths(ctx context.Context, options ScanOptions) (page ScanPage, err error) {
+func (c *Client) ScanPaths(ctx context.Context, options ScanOptions) (ScanPage, error) {
 	prefix, err := ParsePrefix(options.Prefix)
 	if err == nil {
 		err = c.checkRights(access.Read, strings.TrimSuffix(prefix, "/"))
@@ -39,12 +48,17 @@ func (c *Client) ScanPaths(ctx context.Context, options ScanOptions) (page ScanP
 	}
 	ctx, cancel := context.WithTimeout(ctx, listing.CandidatePageTimeout)
 	defer cancel()
+	var candidates listing.CandidatePage
 	err = c.runLister(ctx, func(ctx context.Context, lister *listing.Lister) (err error) {
-		page, err = lister.ListCandidates(ctx, prefix, options.Start, options.IncludesSoftDeleted)
+		candidates, err = lister.ListCandidates(ctx, prefix, options.Start, options.IncludesSoftDeleted)
 		return err
 	})
 	if err != nil {
 		return ScanPage{}, fmt.Errorf("%w: list %q: %w", ErrUnavailable, prefix, err)
+	}
+	page := ScanPage{MissingRanges: candidates.MissingRanges, Next: candidates.Next}
+	for _, candidate := range candidates.Paths {
+		page.Paths = append(page.Paths, ScannedPath(candidate))
 	}
 	return page, nil
 }

@@ -16,20 +16,14 @@ import (
 var errTokenTableChange = fmt.Errorf("%w: %s no longer holds the tokens; to discard them, run `token revoke --all`",
 	ErrInvalidPath, access.TokenTablePath)
 
-// OpenSignedSet returns an empty replica of the tokens that shares the client's connections. It is not
-// part of the stable API.
-func (c *Client) OpenSignedSet() *signedset.Replica { return c.coordinator.NewSignedSet(false) }
+func (c internals) OpenSignedSet() *signedset.Replica { return c.coordinator.NewSignedSet(false) }
 
-// EraseTokenTable destroys the token table of an earlier release. It is not part of the stable API.
-func (c *Client) EraseTokenTable(ctx context.Context) error {
+func (c internals) EraseTokenTable(ctx context.Context) error {
 	_, err := c.runCommand(ctx, access.TokenTablePath, actionCommands[ActionDestroy], nil)
 	return err
 }
 
-// PlanWriterKeyEntry returns the entry against which all writers are to check their rings. For an operator it
-// declares the active key, unless the ring is outdated. For a client it copies what the token table of an
-// earlier release shows. It is not part of the stable API.
-func (c *Client) PlanWriterKeyEntry(ctx context.Context) (signedset.Content, error) {
+func (c internals) PlanWriterKeyEntry(ctx context.Context) (signedset.Content, error) {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	content := signedset.Content{Key: writerKeyEntryKey}
@@ -59,9 +53,7 @@ func (c *Client) PlanWriterKeyEntry(ctx context.Context) (signedset.Content, err
 	return content, nil
 }
 
-// ConfirmWriterKey returns the declared writer key, or nil, once every later check of a writer finds it or a
-// later one. It needs the rights to read and write all paths, and is not part of the stable API.
-func (c *Client) ConfirmWriterKey(ctx context.Context) (reference *writerkey.Reference, err error) {
+func (c internals) ConfirmWriterKey(ctx context.Context) (reference *writerkey.Reference, err error) {
 	if peer := c.pool.GetCredentials().GetPeer(); !signedset.IsMaintainer(&peer) {
 		return nil, fmt.Errorf("%w: the certificate of %v lacks the right to read and write all paths",
 			ErrPermissionDenied, peer)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
@@ -48,7 +49,7 @@ func (f *bulkFlags) openBulkClient(command *cobra.Command, settings *config.Clie
 	if err != nil {
 		return nil, fmt.Errorf("%w; --access-log selects another directory", err)
 	}
-	vault, err := client.OpenConfig(settings)
+	vault, err := embedded.OpenConfig(settings)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}

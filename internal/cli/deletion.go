@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 )
 
@@ -47,7 +48,7 @@ func newActionCommand(name string, action client.Action, summary, description st
 			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
 				// Earlier releases document this command as the way to discard all tokens.
 				if arguments[0] == token.TablePath && action == client.ActionDestroy && expectedVersion == 0 {
-					return token.Registry{Store: vault}.RevokeAllTokens(ctx)
+					return token.Registry{Store: embedded.ExtendClient(vault)}.RevokeAllTokens(ctx)
 				}
 				_, err := vault.ApplyAction(ctx, arguments[0], action, expectedVersion)
 				return err

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/heap"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/gateway/login"
@@ -86,7 +86,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	if err != nil {
 		return err
 	}
-	vault, err := client.OpenConfig(&settings.Client)
+	vault, err := embedded.OpenConfig(&settings.Client)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 		return err
 	}
 	maxTokenAge := cmp.Or(time.Duration(settings.TokenMaxAgeSeconds)*time.Second, token.DefaultMaxAge)
-	tokens := token.NewVerifier(token.Registry{Store: vault, Credentials: credentials}, maxTokenAge)
+	tokens := token.NewVerifier(token.Registry{Store: embedded.ExtendClient(vault), Credentials: credentials}, maxTokenAge)
 	logins := login.NewService(tokens, logger)
 	// Both outlast ctx, because the requests in flight at a shutdown need them.
 	tokenContext, stopTokens := context.WithCancel(context.WithoutCancel(ctx))
@@ -115,7 +115,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	logger.Info("gateway is serving", "address", listener.Addr().String())
 	readiness := gatewayReadiness{
 		drainer:   drainer,
-		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: vault.GetCoordinator(), tokens: tokens, getHTTPSCertificate: getCertificate,
+		accessLog: gateway.NewMonitoredLog(accessLog), coordinator: embedded.GetCoordinator(vault), tokens: tokens, getHTTPSCertificate: getCertificate,
 	}
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), logins, readiness.accessLog, maxInFlightCount)
 	handler.CertificateName = credentials.GetPeer().Name

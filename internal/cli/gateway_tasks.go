@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/assignment"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebuild"
@@ -50,9 +51,9 @@ func (g *gatewayTasks) runTasks(ctx context.Context, opened *coordinator.Coordin
 func (g *gatewayTasks) startTasks(ctx context.Context, vault *client.Client, logger *slog.Logger) (stopTasks func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	stopWorker := delegation.StartWorker(vault.GetCoordinator())
+	stopWorker := delegation.StartWorker(embedded.GetCoordinator(vault))
 	g.renewal.IsOverloaded = vault.IsOverloaded
-	tasks.Go(func() { cobra.CheckErr(g.runTasks(ctx, vault.GetCoordinator(), logger)) })
+	tasks.Go(func() { cobra.CheckErr(g.runTasks(ctx, embedded.GetCoordinator(vault), logger)) })
 	return func() {
 		cancel()
 		tasks.Wait()

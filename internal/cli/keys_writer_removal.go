@@ -8,6 +8,7 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
 	"github.com/wayward-custody/sharevault/internal/security/signing"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
@@ -42,7 +43,7 @@ func (f *writerKeyFlags) checkKeyIsUnused(ctx context.Context, vault *bulkClient
 func awaitWritersOfKey(ctx context.Context, vault *bulkClient, ring *writerkey.Ring, id writerkey.KeyID) error {
 	var declared *writerkey.Reference
 	err := keyadmin.RetryOperation(ctx, func() (err error) {
-		declared, err = vault.vault.ConfirmWriterKey(ctx)
+		declared, err = embedded.ExtendClient(vault.vault).ConfirmWriterKey(ctx)
 		return err
 	})
 	if err != nil {
@@ -54,7 +55,7 @@ func awaitWritersOfKey(ctx context.Context, vault *bulkClient, ring *writerkey.R
 	if err := timing.SleepFor(ctx, referenceExpiryTime); err != nil {
 		return err
 	}
-	if err := refresh.NewSession(vault.vault.GetCoordinator()).AwaitStoredWrites(ctx); err != nil {
+	if err := refresh.NewSession(embedded.GetCoordinator(vault.vault)).AwaitStoredWrites(ctx); err != nil {
 		return fmt.Errorf("%w: a put under key %v may still take effect: %w", client.ErrUnavailable, id, err)
 	}
 	return nil

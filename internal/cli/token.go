@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/access"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/login"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 )
@@ -33,7 +34,7 @@ func (f *tokenFlags) addFlags(command *cobra.Command) {
 func (f *tokenFlags) runAsOperator(ctx context.Context, operation func(context.Context, token.Registry) error) error {
 	f.configFile = f.getOperatorConfigFile()
 	return f.runOperation(ctx, func(ctx context.Context, vault *client.Client) error {
-		registry, err := token.LoadRegistry(vault, f.configFile)
+		registry, err := token.LoadRegistry(embedded.ExtendClient(vault), f.configFile)
 		if err != nil {
 			return err
 		}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/logship"
@@ -20,18 +19,19 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 func (o *Operator) useRegistry(use func(token.Registry) error) error {
-	vault, err := client.OpenConfig(o.settings)
+	vault, err := embedded.OpenConfig(o.settings)
 	if err != nil {
 		return err
 	}
 	defer vault.Close()
-	return use(token.Registry{Store: vault, Credentials: o.credentials})
+	return use(token.Registry{Store: embedded.ExtendClient(vault), Credentials: o.credentials})
 }
 
 // SignRecords signs the token table and all revocations with the session's
@@ -53,19 +53,19 @@ func (o *Operator) SignRecords(ctx context.Context) (revocationCount int, err er
 func (o *Operator) EnsureWriterKeyDeclared(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	vault, err := client.OpenConfig(o.settings)
+	vault, err := embedded.OpenConfig(o.settings)
 	if err != nil {
 		return err
 	}
 	defer vault.Close()
-	replica := vault.OpenSignedSet()
+	replica := embedded.ExtendClient(vault).OpenSignedSet()
 	if _, err := replica.ReadEntries(ctx); err != nil {
 		return err
 	}
 	if entry := replica.GetEntry(signedset.Key{Kind: signedset.KindWriterKey}); entry != nil && entry.Version > 0 {
 		return nil
 	}
-	declaration, err := vault.PlanWriterKeyEntry(ctx)
+	declaration, err := embedded.ExtendClient(vault).PlanWriterKeyEntry(ctx)
 	if err != nil {
 		return err
 	}

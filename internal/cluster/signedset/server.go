@@ -15,12 +15,12 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
-	"github.com/wayward-custody/sharevault/internal/storage/store"
+	"github.com/wayward-custody/sharevault/internal/storage/keyvalue"
 )
 
 const (
 	// Table holds one entry in each record.
-	Table store.Table = 4
+	Table keyvalue.Table = 4
 	// gossipInterval separates the pulls from two members of a group. Each remoteGossipPeriod-th pull is
 	// from a voter instead of the node's own group.
 	gossipInterval     = 2 * time.Second
@@ -32,12 +32,12 @@ const (
 
 var errOwnAddress = errors.New("a node does not call itself")
 
-// Storage is the part of [store.Store] that a [Server] uses.
+// Storage is the part of a node's store that a [Server] uses.
 type Storage interface {
-	Put(table store.Table, id store.ID, value []byte) error
-	Delete(table store.Table, id store.ID) error
+	Put(table keyvalue.Table, id keyvalue.ID, value []byte) error
+	Delete(table keyvalue.Table, id keyvalue.ID) error
 	Sync(ctx context.Context) error
-	VisitValues(ctx context.Context, table store.Table, options store.VisitOptions, visit store.Visitor) error
+	VisitValues(ctx context.Context, table keyvalue.Table, options keyvalue.VisitOptions, visit keyvalue.Visitor) error
 }
 
 // Server is the durable replica of a node. It is safe for concurrent use.
@@ -59,7 +59,7 @@ func OpenServer(ctx context.Context, options Options, self placement.NodeID, sto
 		return callOther(ctx, node, request, reply)
 	}
 	s := &Server{replica: NewReplica(options), self: self, storage: storage}
-	visit := func(_ store.ID, value []byte, readErr error) error {
+	visit := func(_ keyvalue.ID, value []byte, readErr error) error {
 		if readErr != nil {
 			return nil //nolint:nilerr // The catch-up restores the entry.
 		}
@@ -74,7 +74,7 @@ func OpenServer(ctx context.Context, options Options, self placement.NodeID, sto
 		}
 		return err
 	}
-	if err := storage.VisitValues(ctx, Table, store.VisitOptions{SkipsUnreadable: true}, visit); err != nil {
+	if err := storage.VisitValues(ctx, Table, keyvalue.VisitOptions{SkipsUnreadable: true}, visit); err != nil {
 		return nil, fmt.Errorf("load the signed set: %w", err)
 	}
 	s.replica.changedKeys = map[Key]struct{}{}
@@ -148,9 +148,9 @@ func (s *Server) saveChanges() error {
 		digest := sha256.Sum256(append([]byte{byte(key.Kind)}, key.Subject[:]...))
 		var err error
 		if held := set.entries[key.Kind][key.Subject]; held != nil {
-			err = s.storage.Put(Table, store.ID(digest[:]), codec.Encode(&batch{held.Entry}))
+			err = s.storage.Put(Table, keyvalue.ID(digest[:]), codec.Encode(&batch{held.Entry}))
 		} else {
-			err = s.storage.Delete(Table, store.ID(digest[:]))
+			err = s.storage.Delete(Table, keyvalue.ID(digest[:]))
 		}
 		if err != nil {
 			return fmt.Errorf("save the signed set: %w", err)

@@ -16,7 +16,7 @@ import (
 // defaultTimeout bounds a command whose context has no deadline.
 const defaultTimeout = time.Minute
 
-// Store is the part of [client.Client] that this package uses.
+// Store is the part of embedded.Client that this package uses.
 type Store interface {
 	OpenSignedSet() *signedset.Replica
 	PlanWriterKeyEntry(ctx context.Context) (signedset.Content, error)

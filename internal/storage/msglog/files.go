@@ -17,7 +17,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
 	"github.com/wayward-custody/sharevault/internal/base/filelock"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
-	"github.com/wayward-custody/sharevault/internal/storage/store"
+	"github.com/wayward-custody/sharevault/internal/storage/keyvalue"
 )
 
 // Each rotation logs a warning while the available space is below both limits.
@@ -227,7 +227,7 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 // below 1.5 times the reserve at which a store on it refuses items.
 func IsSpaceLow(availableBytes, totalBytes int64) bool {
 	return availableBytes < lowSpaceBytes && availableBytes*100 < totalBytes*lowSpacePercent ||
-		availableBytes < store.GetReserveSize(totalBytes)*3/2
+		availableBytes < keyvalue.GetReserveSize(totalBytes)*3/2
 }
 
 // warnAboutLowSpace precedes the refusals of a full disk. A segment that no collector

@@ -5,31 +5,40 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/wayward-custody/sharevault/internal/storage/store"
+	"github.com/wayward-custody/sharevault/internal/storage/keyvalue"
 )
 
 // ReceiptTable is the store's table of receipts. It is part of disk format 1.
-const ReceiptTable store.Table = 7
+const ReceiptTable keyvalue.Table = 7
+
+// ReceiptStore is the part of a node's store that [Receipts] uses.
+type ReceiptStore interface {
+	Count(table keyvalue.Table) int
+	ListIDs(table keyvalue.Table, prefix uint16) []keyvalue.ID
+	Get(table keyvalue.Table, id keyvalue.ID) ([]byte, error)
+	Put(table keyvalue.Table, id keyvalue.ID, value []byte) error
+	Delete(table keyvalue.Table, id keyvalue.ID) error
+}
 
 // Receipts makes the record of a received item durable without a sync of the log.
 // A copy precedes the item in the store's own commit, and is deleted after the
 // next sync of the log. A later life logs the copies that a crash left.
 type Receipts struct {
 	writer *Writer
-	store  *store.Store
+	store  ReceiptStore
 }
 
 // OpenReceipts appends the copies in disk to writer, marked as recovered. The
 // caller must close writer before disk.
-func OpenReceipts(writer *Writer, disk *store.Store) (*Receipts, error) {
+func OpenReceipts(writer *Writer, disk ReceiptStore) (*Receipts, error) {
 	r := &Receipts{writer: writer, store: disk}
-	var ids []store.ID
+	var ids []keyvalue.ID
 	for prefix, count := 0, disk.Count(ReceiptTable); prefix <= math.MaxUint16 && len(ids) < count; prefix++ {
 		ids = append(ids, disk.ListIDs(ReceiptTable, uint16(prefix))...)
 	}
 	for _, id := range ids {
 		data, err := disk.Get(ReceiptTable, id)
-		if errors.Is(err, store.ErrCorrupt) {
+		if errors.Is(err, keyvalue.ErrCorrupt) {
 			// The sender's log has the record.
 			_ = disk.Delete(ReceiptTable, id)
 			continue
@@ -51,7 +60,7 @@ func OpenReceipts(writer *Writer, disk *store.Store) (*Receipts, error) {
 // store's later changes are. After an error, the caller must refuse the item.
 func (r *Receipts) AddReceipt(material *Material) error {
 	// Equal digests are retransmissions of one item, so they may share a copy.
-	id := store.ID(material.Digest)
+	id := keyvalue.ID(material.Digest)
 	if err := r.writer.CheckAvailability(); err != nil {
 		return err
 	}
@@ -60,7 +69,7 @@ func (r *Receipts) AddReceipt(material *Material) error {
 	return err
 }
 
-func (r *Receipts) appendReceipt(id store.ID, material *Material) {
+func (r *Receipts) appendReceipt(id keyvalue.ID, material *Material) {
 	w := r.writer
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

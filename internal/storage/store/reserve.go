@@ -1,16 +1,9 @@
 package store
 
-// A deletion needs space before it frees any: for its records, and for the output of compaction.
-// The reserve is 1/reserveDivisor of the file system, and at most maxReserveSize bytes.
-const (
-	reserveDivisor = 4
-	maxReserveSize = 256 << 20
-	// reserveGarbagePercent replaces the garbage limit while the reserve is in use.
-	reserveGarbagePercent = 1
-)
+import "github.com/wayward-custody/sharevault/internal/storage/keyvalue"
 
-// GetReserveSize returns the available space below which a file system of totalBytes accepts no new value.
-func GetReserveSize(totalBytes int64) int64 { return min(totalBytes/reserveDivisor, maxReserveSize) }
+// reserveGarbagePercent replaces the garbage limit while the reserve is in use.
+const reserveGarbagePercent = 1
 
 // spaceReporter is an [FS] of a limited size.
 type spaceReporter interface {
@@ -23,7 +16,7 @@ func (s *Store) checkReserve() {
 		return
 	}
 	availableBytes, totalBytes, err := s.space.GetSpace(s.options.Directory)
-	isInReserve := err == nil && availableBytes < GetReserveSize(totalBytes)
+	isInReserve := err == nil && availableBytes < keyvalue.GetReserveSize(totalBytes)
 	if s.isInReserve.Swap(isInReserve) == isInReserve {
 		return
 	}

@@ -19,13 +19,14 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/base/background"
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
+	"github.com/wayward-custody/sharevault/internal/storage/keyvalue"
 )
 
 // Table is a namespace of IDs, below [TableCount]. Its meaning is the caller's.
-type Table uint8
+type Table = keyvalue.Table
 
 // ID identifies a record within a table.
-type ID [16]byte
+type ID = keyvalue.ID
 
 const (
 	// TableCount is the number of tables.
@@ -46,7 +47,7 @@ var (
 	ErrNotFound = errors.New("record not found")
 	// ErrCorrupt reports a record that fails authentication, or lies in a bad sector. The
 	// error of a bad sector matches [ErrUnreadable] too.
-	ErrCorrupt = errors.New("record is corrupt")
+	ErrCorrupt = keyvalue.ErrCorrupt
 	// ErrUnreadable reports an I/O error. The bytes may be intact, and a later read may succeed.
 	ErrUnreadable = diskio.ErrUnreadable
 	// ErrNotCached reports a read that [ReadOptions.IsCachedOnly] prevented.

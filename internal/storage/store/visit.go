@@ -12,26 +12,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wayward-custody/sharevault/internal/base/background"
+	"github.com/wayward-custody/sharevault/internal/storage/keyvalue"
 )
 
-// Visitor receives a record's value, which is valid during the call, or the
-// [ErrCorrupt] that Get would return. It may use the store. An error ends the visit.
-type Visitor func(id ID, value []byte, readError error) error
-
-// VisitOptions modify [Store.VisitValues].
-type VisitOptions struct {
-	// WorkerCount is the number of goroutines that call the visitor; 0 selects 1.
-	WorkerCount int
-	// GetWorkerVisitor, if set, returns the visitor that one of those goroutines calls instead.
-	GetWorkerVisitor func(workerIndex int) Visitor
-	// IsSelected, if set, saves the reads of the records that it rejects, which should be most.
-	IsSelected func(ID) bool
-	// IsBackground runs the visitor as a task of [Options.Gate].
-	IsBackground bool
-	// SkipsUnreadable leaves each unreadable record to [Store.CheckSuspects]. Otherwise, an
-	// [ErrUnreadable] ends the visit, unless it is also an [ErrCorrupt].
-	SkipsUnreadable bool
-}
+type (
+	// Visitor receives the values of [Store.VisitValues].
+	Visitor = keyvalue.Visitor
+	// VisitOptions modify [Store.VisitValues].
+	VisitOptions = keyvalue.VisitOptions
+)
 
 // VisitValues calls visit once for each record of table that no Put or Delete
 // changes meanwhile, and at most once for any other. It reads in disk order, which

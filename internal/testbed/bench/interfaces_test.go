@@ -15,6 +15,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/testbed/devcluster"
 )
 
@@ -49,7 +50,7 @@ func BenchmarkInterfaces(b *testing.B) {
 		requireNoError(b, err)
 	}
 	b.Run("library", func(b *testing.B) {
-		vault, err := client.OpenConfig(settings)
+		vault, err := embedded.OpenConfig(settings)
 		requireNoError(b, err)
 		vault.Connect(b.Context())
 		measureSizes(b, vault, floor)

@@ -10,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapservice"
 	"github.com/wayward-custody/sharevault/internal/core/access"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 	"github.com/wayward-custody/sharevault/internal/server/node"
 	"github.com/wayward-custody/sharevault/internal/server/status"
@@ -70,7 +71,7 @@ func (c *Cluster) ensureToken(ctx context.Context) error {
 		return err
 	}
 	defer operator.Close()
-	registry, err := token.LoadRegistry(operator, c.GetOperatorConfigFile())
+	registry, err := token.LoadRegistry(embedded.ExtendClient(operator), c.GetOperatorConfigFile())
 	if err != nil {
 		return err
 	}

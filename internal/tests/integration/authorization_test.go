@@ -20,6 +20,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/redundancy/repair"
@@ -42,7 +43,7 @@ func (c *cluster) createPeerConfig(peer identity.Peer) *config.Client {
 }
 
 func (c *cluster) openConfiguredClient(settings *config.Client) *client.Client {
-	vault, err := client.OpenConfig(settings)
+	vault, err := embedded.OpenConfig(settings)
 	require.NoError(c.t, err)
 	registerCleanup(c.t, func() { _ = vault.Close() })
 	return vault

@@ -26,6 +26,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/network/tcp/tcptest"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -173,7 +174,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 
 // startWorker returns once every running node has a worker, which is on no side of a partition.
 func (c *cluster) startWorker() {
-	registerCleanup(c.t, delegation.StartWorker(c.openClient("").GetCoordinator()))
+	registerCleanup(c.t, delegation.StartWorker(embedded.GetCoordinator(c.openClient(""))))
 	waitUntil(c.t, "every node has a worker", func() error {
 		report, err := c.collector.Collect(c.t.Context())
 		if err == nil && report.NodeWithoutWorkerCount > 0 {
@@ -269,7 +270,7 @@ func (c *cluster) loadWriterKeys() *writerkey.Ring {
 }
 
 func (c *cluster) openClient(sourceAddress string) *client.Client {
-	vault, err := client.OpenConfig(c.createClientConfig(identity.RoleClient, sourceAddress))
+	vault, err := embedded.OpenConfig(c.createClientConfig(identity.RoleClient, sourceAddress))
 	require.NoError(c.t, err)
 	registerCleanup(c.t, func() { _ = vault.Close() })
 	return vault

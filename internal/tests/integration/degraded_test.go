@@ -11,6 +11,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/degraded"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
@@ -31,7 +32,7 @@ func TestDegradedReadsStoreNothingAndAreLogged(t *testing.T) {
 		stored := c.readDisks(c.listRunningNodes()...)
 		earlierCount := len(recorder.listMessages(t))
 		c.verifySecrets(c.client, secrets)
-		require.NotZero(t, c.client.GetCoordinator().GetReadCounts().DegradedCount)
+		require.NotZero(t, embedded.GetCoordinator(c.client).GetReadCounts().DegradedCount)
 		require.Equal(t, stored, c.readDisks(c.listRunningNodes()...))
 
 		received := map[msglog.Digest]bool{}

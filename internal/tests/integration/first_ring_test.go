@@ -10,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
@@ -33,7 +34,9 @@ func TestFirstPutOfANewClusterNeedsNoTokenTable(t *testing.T) {
 		c.writeSecrets(c.openClientWithRing("first.keys", identity.RoleClient), secretSet{"path": {1}})
 
 		operator := c.openClientWithRing("first.keys", identity.RoleOperator)
-		waitUntil(t, "the table is erased", func() error { return operator.EraseTokenTable(t.Context()) })
+		waitUntil(t, "the table is erased", func() error {
+			return embedded.ExtendClient(operator).EraseTokenTable(t.Context())
+		})
 		// A ring that replaces a lost one ends the first.
 		require.NoError(t, writerkey.CreateClusterRing(c.getFile("later.keys"), clusterID))
 		c.declareWriterKey("later.keys")

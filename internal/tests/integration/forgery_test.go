@@ -13,6 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 	"github.com/wayward-custody/sharevault/internal/tests/seedtest"
@@ -121,7 +122,7 @@ func TestHomeRefusesAReturnThatDiffersFromItsItem(t *testing.T) {
 }
 
 func TestClientRequiresWriterKeys(t *testing.T) {
-	if _, err := client.OpenConfig(new(config.Client)); err == nil || !strings.Contains(err.Error(), "writer_key_file is required") {
+	if _, err := embedded.OpenConfig(new(config.Client)); err == nil || !strings.Contains(err.Error(), "writer_key_file is required") {
 		t.Errorf("OpenConfig returned %v, expected an error that names writer_key_file", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
@@ -85,7 +86,7 @@ func TestDegradedReadsServeBothFormats(t *testing.T) {
 			return len(report.Groups[0].Members) == 3*placement.GroupSize-len(dead)
 		})
 		c.verifySecrets(c.client, secrets)
-		require.GreaterOrEqual(t, int(c.client.GetCoordinator().GetReadCounts().DegradedCount), len(secrets))
+		require.GreaterOrEqual(t, int(embedded.GetCoordinator(c.client).GetReadCounts().DegradedCount), len(secrets))
 		c.verifyNoViolation()
 	})
 }

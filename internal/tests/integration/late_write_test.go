@@ -13,6 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -29,7 +30,7 @@ func (c *cluster) startLateWrites(secrets secretSet) (commitWrites func()) {
 		c.storeItems(pool, path, writeID, birth, c.loadWriterKeys().SealValue(path, writeID, value))
 	}
 	return sync.OnceFunc(func() {
-		delegate := c.client.GetCoordinator()
+		delegate := embedded.GetCoordinator(c.client)
 		delegate.FetchLatestMap(c.t.Context())
 		for path, command := range commands {
 			reply := delegate.DecideCommand(path, command, 0)

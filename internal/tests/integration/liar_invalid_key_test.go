@@ -14,6 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -39,7 +40,7 @@ func (c *cluster) revokeKey(credentials *identity.Credentials) {
 // createInvalidSigners returns an expired and a revoked signer, once the client and a new worker refuse both.
 func (c *cluster) createInvalidSigners() map[string]register.Authenticator {
 	t := c.t
-	worker := c.openClient("").GetCoordinator()
+	worker := embedded.GetCoordinator(c.openClient(""))
 	registerCleanup(t, delegation.StartWorker(worker))
 	c.waitForReport("every node has a worker", func(report *status.Report) bool { return report.NodeWithoutWorkerCount == 0 })
 	c.getCoordinator()
@@ -51,7 +52,7 @@ func (c *cluster) createInvalidSigners() map[string]register.Authenticator {
 	signers := map[string]register.Authenticator{"expired": signing.NewAuthenticator(expired), "revoked": signing.NewAuthenticator(revoked)}
 	waitUntil(t, "the client and the worker have the revocation", func() error {
 		signature, certificate := signers["revoked"].SignMessage(nil)
-		for _, verifier := range []register.Verifier{c.client.GetCoordinator().GetAuthenticator(), worker.GetAuthenticator()} {
+		for _, verifier := range []register.Verifier{embedded.GetCoordinator(c.client).GetAuthenticator(), worker.GetAuthenticator()} {
 			if _, err := verifier.VerifySignature(nil, &signature, certificate); err == nil {
 				return errors.New("the signature verifies")
 			}

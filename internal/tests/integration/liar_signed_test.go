@@ -11,6 +11,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
 	"github.com/wayward-custody/sharevault/internal/security/signing"
 	"github.com/wayward-custody/sharevault/internal/server/status"
@@ -23,7 +24,7 @@ func copySignature(forged *register.Proposal, vote *register.Vote) {
 
 // addFalseSignature gives forged a client's signature of another message, and returns that client's certificate.
 func (s *targetSecret) addFalseSignature(forged *register.Proposal) (certificate []byte) {
-	forged.Signature, certificate = s.client.GetCoordinator().GetAuthenticator().SignMessage([]byte(rand.Text()))
+	forged.Signature, certificate = embedded.GetCoordinator(s.client).GetAuthenticator().SignMessage([]byte(rand.Text()))
 	return certificate
 }
 

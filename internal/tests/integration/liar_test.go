@@ -15,6 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
@@ -221,7 +222,7 @@ func (s *targetSecret) refreshThroughGateway(falsify func(*refresh.LocateReply))
 		falsify(reply)
 	}, protocol.TypeRefreshLocate)
 	// A gateway deals with the coordinator, and so with the clock, of its writes.
-	outcome, err := refresh.NewSession(s.client.GetCoordinator()).
+	outcome, err := refresh.NewSession(embedded.GetCoordinator(s.client)).
 		RefreshPath(s.t.Context(), refresh.Target{Path: s.path})
 	require.NoError(s.t, err)
 	require.Equal(s.t, refresh.OutcomeRefreshed, outcome)

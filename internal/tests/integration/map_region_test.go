@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
 )
 
@@ -40,7 +41,7 @@ func TestSecretsSurviveTheLossOfACorrectedRegion(t *testing.T) {
 // held 3 stripes of one secret.
 func (c *cluster) watchRegionLimit(secrets secretSet) (stopWatching func() error) {
 	ctx, cancel := context.WithCancel(c.t.Context())
-	reader, clusterMap := c.openClient("").GetCoordinator(), c.clusterMap
+	reader, clusterMap := embedded.GetCoordinator(c.openClient("")), c.clusterMap
 	var watchers errgroup.Group
 	for path := range secrets {
 		watchers.Go(func() error {

@@ -15,6 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 	"github.com/wayward-custody/sharevault/internal/storage/store/storetest"
@@ -138,7 +139,7 @@ func TestClientWithoutLogReadsAndSendsNoItem(t *testing.T) {
 		// A regular file in place of the directory makes each attempt to create a segment fail.
 		settings.MessageLogDirectory = c.getFile("blocked")
 		require.NoError(t, os.WriteFile(settings.MessageLogDirectory, nil, 0o600))
-		vault, err := client.OpenConfig(settings)
+		vault, err := embedded.OpenConfig(settings)
 		require.NoError(t, err)
 		defer vault.Close()
 

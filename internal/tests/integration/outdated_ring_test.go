@@ -11,6 +11,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
@@ -48,7 +49,7 @@ func TestOnlyARecreatedRingTreatsAnUnknownKeyAsLost(t *testing.T) {
 func (c *cluster) openClientWithRing(name string, role identity.Role) *client.Client {
 	settings := c.createClientConfig(role, "")
 	settings.WriterKeyFile = c.getFile(name)
-	vault, err := client.OpenConfig(settings)
+	vault, err := embedded.OpenConfig(settings)
 	require.NoError(c.t, err)
 	registerCleanup(c.t, func() { _ = vault.Close() })
 	vault.Connect(c.t.Context())
@@ -57,7 +58,7 @@ func (c *cluster) openClientWithRing(name string, role identity.Role) *client.Cl
 
 // declareWriterKey does the part of `keys sign` that concerns the ring in the file name.
 func (c *cluster) declareWriterKey(name string) {
-	registry := token.Registry{Store: c.openClientWithRing(name, identity.RoleOperator)}
+	registry := token.Registry{Store: embedded.ExtendClient(c.openClientWithRing(name, identity.RoleOperator))}
 	waitUntil(c.t, "the writer key is declared", func() error { return registry.SignTable(c.t.Context()) })
 }
 
@@ -136,7 +137,9 @@ func TestOutdatedRingIsRefusedWithoutAReadableTokenTable(t *testing.T) {
 		require.ErrorContains(t, err, "to check writer_key_file")
 
 		operator := c.openClientWithRing(writerKeyFileName, identity.RoleOperator)
-		waitUntil(t, "the table is erased", func() error { return operator.EraseTokenTable(t.Context()) })
+		waitUntil(t, "the table is erased", func() error {
+			return embedded.ExtendClient(operator).EraseTokenTable(t.Context())
+		})
 		c.verifyRingIsRefused("previous.keys")
 		c.writeSecrets(c.openClient(""), secretSet{"path": {4}}) // The destroyed version keeps the tag of its key.
 		c.declareWriterKey(writerKeyFileName)
@@ -152,12 +155,12 @@ func TestOutdatedRingDeclaresNoKey(t *testing.T) {
 		outdated := c.openClientWithRing("previous.keys", identity.RoleOperator)
 		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 		defer cancel()
-		delayed, err := outdated.PlanWriterKeyEntry(ctx)
+		delayed, err := embedded.ExtendClient(outdated).PlanWriterKeyEntry(ctx)
 		require.NoError(t, err)
 		c.activateNewWriterKey()
 		c.declareWriterKey(writerKeyFileName)
-		require.ErrorIs(t, token.Registry{Store: outdated}.SignTable(ctx), client.ErrUnauthenticated)
-		set := outdated.OpenSignedSet()
+		require.ErrorIs(t, token.Registry{Store: embedded.ExtendClient(outdated)}.SignTable(ctx), client.ErrUnauthenticated)
+		set := embedded.ExtendClient(outdated).OpenSignedSet()
 		require.NoError(t, set.WriteEntries(ctx, set.SignEntries(delayed)...))
 		c.verifyRingIsRefused("previous.keys")
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -83,7 +84,7 @@ func verifyPartitionWithAReplacedMachine(t *testing.T, c *cluster, secondSiteCou
 	for _, member := range listSiteNodes(int(replaced.Group)) {
 		waitUntil(t, "the restarted member has caught up", func() error {
 			var reply register.ReadReply
-			pool := writer.GetCoordinator().GetPool()
+			pool := embedded.GetCoordinator(writer).GetPool()
 			err := rpc.CallNode(t.Context(), pool, member, transport.PriorityClient, new(register.ReadRequest), &reply)
 			if err == nil && !reply.IsReady {
 				return fmt.Errorf("node %v is catching up", member)

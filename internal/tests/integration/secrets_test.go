@@ -16,6 +16,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/tests/seedtest"
 )
 
@@ -113,7 +114,7 @@ func (uniformEnvironment) GetQueueingDelay() time.Duration { return time.Second 
 // putWithoutEstimates puts secrets through the coordinator of c.client, in a uniformEnvironment.
 func (c *cluster) putWithoutEstimates(secrets secretSet) {
 	c.t.Helper()
-	writer, ring := c.client.GetCoordinator(), c.loadWriterKeys()
+	writer, ring := embedded.GetCoordinator(c.client), c.loadWriterKeys()
 	c.runForSecrets(secrets, func(ctx context.Context, path string, value []byte) error {
 		attemptPut := func(command register.Command) (register.WriterResult, error) {
 			command.WriteID = sharing.WriteID(generateValue(len(command.WriteID)))

@@ -14,6 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
@@ -26,10 +27,10 @@ import (
 // 2 of the 4 voting groups just before their removal.
 func TestDrainedGroupsAreNoReadQuorumAtTheirRemoval(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
-		registry := token.Registry{Store: c.openClientWithRing(writerKeyFileName, identity.RoleOperator)}
+		registry := token.Registry{Store: embedded.ExtendClient(c.openClientWithRing(writerKeyFileName, identity.RoleOperator))}
 		_, _, err := registry.CreateToken(t.Context(), "test", access.GetFullRights(), 0)
 		require.NoError(t, err)
-		pool, outdatedMap := c.openClient("").GetCoordinator().GetPool(), placement.NewLiveMap(c.clusterMap)
+		pool, outdatedMap := embedded.GetCoordinator(c.openClient("")).GetPool(), placement.NewLiveMap(c.clusterMap)
 		reader := signedset.NewReplica(signedset.Options{
 			Credentials: pool.GetCredentials(), Map: outdatedMap, GetPeerState: pool.GetPeerState,
 			MayBeRevoked: func(identity.Peer, *x509.Certificate) bool { return false },
@@ -62,7 +63,7 @@ func TestDrainedGroupsAreNoReadQuorumAtTheirRemoval(t *testing.T) {
 func TestForcedRecoveryKeepsARevocation(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
 		openRegistry := func() token.Registry {
-			return token.Registry{Store: c.openClientWithRing(writerKeyFileName, identity.RoleOperator)}
+			return token.Registry{Store: embedded.ExtendClient(c.openClientWithRing(writerKeyFileName, identity.RoleOperator))}
 		}
 		var records [2]token.Record
 		for index := range records {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/access"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway"
 	"github.com/wayward-custody/sharevault/internal/gateway/gatewaytest"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -67,7 +68,7 @@ func TestDestroyAndExpiryEraseTheItems(t *testing.T) {
 		expired := c.createSecrets("expired", 4, smallSecretSize)
 		settings := c.createClientConfig(identity.RoleClient, "")
 		settings.DeleteRetentionSeconds = 1
-		shortRetentionClient, err := client.OpenConfig(settings)
+		shortRetentionClient, err := embedded.OpenConfig(settings)
 		require.NoError(t, err)
 		defer shortRetentionClient.Close()
 

@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/redundancy/assignment"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
@@ -231,7 +231,7 @@ func TestOnlyADealerThatMayReadHandlesItemsOrReservedPaths(t *testing.T) {
 	const reservedPath = "sys/record"
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
 		secrets, table := c.createSecrets("accounts", 1, smallSecretSize), secretSet{reservedPath: generateValue(smallSecretSize)}
-		operator, err := client.OpenConfig(c.createClientConfig(identity.RoleOperator, ""))
+		operator, err := embedded.OpenConfig(c.createClientConfig(identity.RoleOperator, ""))
 		require.NoError(t, err)
 		registerCleanup(t, func() { _ = operator.Close() })
 		c.writeSecrets(operator, table)

@@ -25,6 +25,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
@@ -300,7 +301,7 @@ func putRetainedSecret(b *binary) storedSecret {
 	settings, err := config.LoadClient(filepath.Join(b.directory, provision.ClientFile))
 	require.NoError(b.t, err)
 	settings.DeleteRetentionSeconds = 3650 * 24 * 60 * 60
-	vault, err := client.OpenConfig(settings)
+	vault, err := embedded.OpenConfig(settings)
 	require.NoError(b.t, err)
 	secret := putStoredSecret(b.t, vault, retainedPath, 256)
 	require.NoError(b.t, vault.Delete(b.t.Context(), retainedPath))

@@ -13,6 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
@@ -73,7 +74,7 @@ func TestPutWhoseKeyIsRetiredDuringItsStoresUsesTheNewKey(t *testing.T) {
 		c.declareWriterKey(writerKeyFileName)
 		// Otherwise the writer reads the declared key once its previous read has expired.
 		waitUntil(t, "the writer reads the declared key", func() error {
-			_, err := c.client.ConfirmWriterKey(t.Context())
+			_, err := embedded.ExtendClient(c.client).ConfirmWriterKey(t.Context())
 			return err
 		})
 		signalRotation()
