@@ -39,7 +39,8 @@ func newImportCommand() *cobra.Command {
 			"A JSON line or a CSV row has \"path\" and one of \"value\" (text), \"value_base64\" (bytes) and\n" +
 			"\"data\" (a KV object). A file or backup is checked completely before the first write; other\n" +
 			"plaintext from \"-\" or a pipe is checked as it is imported. --from-vault reads VAULT_ADDR,\n" +
-			"VAULT_TOKEN, VAULT_CACERT and VAULT_NAMESPACE." + exitCodeHelp,
+			"VAULT_TOKEN, VAULT_NAMESPACE, VAULT_CACERT, VAULT_CACERT_BYTES, VAULT_CAPATH,\n" +
+			"VAULT_CLIENT_CERT, VAULT_CLIENT_KEY and VAULT_TLS_SERVER_NAME." + exitCodeHelp,
 		Example: "  sharevault import secrets.jsonl --state import.state\n" +
 			"  sharevault import accounts.csv --path-column id --value-column phrase --into accounts\n" +
 			"  sharevault import backup.age --identity backup.key --select accounts --restore-deleted --dry-run\n" +
@@ -249,7 +250,7 @@ func summarizeFailures(counts migrate.ImportCounts, isDryRun bool) error {
 		return summary
 	case counts.Denied > 0:
 		return fmt.Errorf("%w: %w", client.ErrPermissionDenied, summary)
-	case counts.Unreadable > 0:
+	case counts.Unreadable > 0, counts.Damaged > 0:
 		return fmt.Errorf("%w: %w", client.ErrUnavailable, summary)
 	case counts.Conflicting > 0 && !isDryRun:
 		return fmt.Errorf("%w: %w", client.ErrConflict, summary)

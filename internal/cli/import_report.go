@@ -66,7 +66,7 @@ func (r *importReport) printSummary(counts migrate.ImportCounts, elapsedTime tim
 		{counts.Unchanged, "unchanged"},
 		{counts.Resumed, "finished earlier"}, {counts.Deleted, "deleted in the source"},
 		{counts.Conflicting, "conflicting"}, {counts.Unreadable, "unreadable in the cluster"},
-		{counts.Denied, "denied"}, {counts.Invalid, "invalid"},
+		{counts.Damaged, "unreadable in the source"}, {counts.Denied, "denied"}, {counts.Invalid, "invalid"},
 	} {
 		if part.count > 0 {
 			summary += fmt.Sprintf(", %d %s", part.count, part.name)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/admin/migrate"
-	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 // importSource is an opened source of an import.
@@ -97,7 +95,7 @@ func (f *importFlags) openStreamSource(ctx context.Context, input io.Reader, opt
 
 func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, error) {
 	options := migrate.VaultOptions{
-		Limits: f.Limits, Location: f.vaultLocation, TLS: &tls.Config{MinVersion: tls.VersionTLS12},
+		Limits: f.Limits, Location: f.vaultLocation,
 		Address: os.Getenv("VAULT_ADDR"), Token: os.Getenv("VAULT_TOKEN"), Namespace: os.Getenv("VAULT_NAMESPACE"),
 		AllowsPlaintext: f.allowsPlaintext, Selection: f.selection, DroppedMetadata: f.droppedMetadata,
 		OnThrottle: func(rate float64) {
@@ -108,11 +106,9 @@ func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, er
 	if options.Address == "" || options.Token == "" {
 		return nil, errors.New("--from-vault needs the environment variables VAULT_ADDR and VAULT_TOKEN")
 	}
-	if file := os.Getenv("VAULT_CACERT"); file != "" {
-		var err error
-		if options.TLS.RootCAs, err = identity.LoadAuthorities(file); err != nil {
-			return nil, fmt.Errorf("VAULT_CACERT: %w", err)
-		}
+	var err error
+	if options.TLS, err = migrate.LoadVaultTLS(os.Getenv); err != nil {
+		return nil, err
 	}
 	vault, err := migrate.OpenVaultSource(command.Context(), options)
 	if err != nil {

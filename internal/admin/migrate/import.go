@@ -38,21 +38,22 @@ type ImportCounts struct {
 	Unchanged int `json:"unchanged"`
 	// Deleted records are listed by a Vault server that has deleted their latest version.
 	Deleted int `json:"deleted_in_source"`
-	// Conflicting, Unreadable, Denied and Invalid records are not imported.
+	// Conflicting, Unreadable, Damaged, Denied and Invalid records are not imported.
 	Conflicting int `json:"conflicting"`
 	Unreadable  int `json:"unreadable"`
+	Damaged     int `json:"unreadable_in_source"`
 	Denied      int `json:"denied"`
 	Invalid     int `json:"invalid"`
 }
 
 // GetFailedCount returns the number of records that were reported as a [RecordError].
 func (c ImportCounts) GetFailedCount() int {
-	return c.Conflicting + c.Unreadable + c.Denied + c.Invalid
+	return c.Conflicting + c.Unreadable + c.Damaged + c.Denied + c.Invalid
 }
 
 // GetValidCount returns the number of records that are not invalid.
 func (c ImportCounts) GetValidCount() int {
-	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.Conflicting + c.Unreadable + c.Denied
+	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.GetFailedCount() - c.Invalid
 }
 
 // Importer copies the records of a source to a cluster.
@@ -231,6 +232,8 @@ func (c *ImportCounts) addResult(result importResult) {
 		c.Conflicting++
 	case result.Action == ActionKeepUnreadable:
 		c.Unreadable++
+	case errors.Is(result.failure, ErrDamagedSource):
+		c.Damaged++
 	case errors.Is(result.failure, client.ErrPermissionDenied):
 		c.Denied++
 	default:
@@ -243,7 +246,7 @@ func (i *Importer) fetchRecord(ctx context.Context, record Record) (Record, erro
 	if record.Err != nil || record.fetchValue == nil {
 		return record, nil
 	}
-	fetched, err := retryOperation(ctx, i.RetryTimeout, func() (fetchedValue, error) { return record.fetchValue(ctx) })
+	fetched, err := record.fetchValue(ctx)
 	record.Value, record.losses, record.Err = fetched.value, fetched.losses, err
 	if errors.Is(record.Err, client.ErrUnavailable) {
 		return record, newInvalidRecordError(&record)

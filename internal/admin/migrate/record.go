@@ -25,7 +25,7 @@ type Record struct {
 	isExported bool
 	// isResumed is true if the start position of the import includes the record.
 	isResumed bool
-	// fetchValue, if set, supplies Value and losses.
+	// fetchValue, if set, supplies Value and losses. It retries while its server is unavailable.
 	fetchValue func(context.Context) (fetchedValue, error)
 	losses     []string
 }

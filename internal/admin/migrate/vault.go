@@ -53,6 +53,8 @@ type VaultSource struct {
 	uncheckedCount, historyCount atomic.Int64
 	// hasPageLimit is true once a policy has refused vaultPageSize.
 	hasPageLimit atomic.Bool
+	// probePath is the URL path of the latest secret that was read, or that of the mount's lookup.
+	probePath atomic.Pointer[string]
 }
 
 // OpenVaultSource checks that options.Location is in a KV version 2 mount, and that
@@ -75,8 +77,8 @@ func (s *VaultSource) inspectMount(ctx context.Context) error {
 		Path, Type, UUID string
 		Options          struct{ Version string }
 	}
-	_, err = s.connection.getData(ctx, "sys/internal/ui/mounts/"+strings.TrimSuffix(location, "/"), nil, maxReadSize,
-		&mount)
+	s.probePath.Store(new("sys/internal/ui/mounts/" + strings.TrimSuffix(location, "/")))
+	_, err = s.connection.getData(ctx, *s.probePath.Load(), nil, maxReadSize, &mount)
 	if err != nil {
 		return fmt.Errorf("look up the mount of %q, which must exist and be readable with VAULT_TOKEN: %w",
 			s.options.Location, err)
@@ -144,10 +146,13 @@ func (w *vaultWalk) readDirectory(ctx context.Context, directory string) (keyCou
 		if w.hasPageLimit.Load() {
 			limit = 0
 		}
-		page, err := retryOperation(ctx, w.options.RetryTimeout, func() (vaultPage, error) {
+		page, err := readPath(ctx, w.VaultSource, func() (vaultPage, error) {
 			return w.listKeys(ctx, directory, after, limit)
 		})
-		if err != nil {
+		isLocalFailure := errors.Is(err, ErrDamagedSource) || errors.Is(err, client.ErrPermissionDenied)
+		if isLocalFailure && directory != w.directory {
+			return 0, w.emit(Record{Path: directory, Err: fmt.Errorf("list the directory: %w", err)})
+		} else if err != nil {
 			return 0, fmt.Errorf("list %q: %w", w.mount+directory, err)
 		}
 		for _, key := range page.Keys {
@@ -180,7 +185,7 @@ func (w *vaultWalk) readEntry(ctx context.Context, path string) error {
 		return err
 	default:
 		return w.emit(Record{Path: path, fetchValue: func(ctx context.Context) (fetchedValue, error) {
-			return w.readSecret(ctx, path)
+			return readPath(ctx, w.VaultSource, func() (fetchedValue, error) { return w.readSecret(ctx, path) })
 		}})
 	}
 }
@@ -222,7 +227,7 @@ func (s *VaultSource) readSecret(ctx context.Context, path string) (fetched fetc
 	if fetched.losses, err = s.checkSettings(ctx, s.mount+"metadata/"+path, secret.Metadata); err != nil {
 		return fetched, err
 	}
-	if secret.Metadata.Version > 1 {
+	if s.probePath.Store(new(s.mount + "data/" + path)); secret.Metadata.Version > 1 {
 		s.historyCount.Add(1)
 	}
 	if fetched.value, err = gateway.ConvertObject(secret.Data); err != nil {

@@ -67,7 +67,7 @@ func (c *vaultConnection) getData(
 ) (vaultResponse, error) {
 	for {
 		if err := c.throttle.waitForTurn(ctx); err != nil {
-			return vaultResponse{}, &sourceUnavailableError{err}
+			return vaultResponse{}, &sourceUnavailableError{cause: err}
 		}
 		sentAt := time.Now()
 		response, err := c.sendRequest(ctx, path, query, maxSize, data)
@@ -101,14 +101,14 @@ func (c *vaultConnection) sendRequest(
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return vaultResponse{}, &sourceUnavailableError{err}
+		return vaultResponse{}, &sourceUnavailableError{cause: err}
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxSize+1))
 	defer clear(body)
 	switch {
 	case err != nil:
-		return vaultResponse{}, &sourceUnavailableError{err}
+		return vaultResponse{}, &sourceUnavailableError{cause: err}
 	case int64(len(body)) > maxSize:
 		return vaultResponse{}, fmt.Errorf("%w: the response exceeds %d bytes", client.ErrInvalidSize, maxSize)
 	}
@@ -116,7 +116,11 @@ func (c *vaultConnection) sendRequest(
 }
 
 // sourceUnavailableError is retried like an unavailable cluster.
-type sourceUnavailableError struct{ cause error }
+type sourceUnavailableError struct {
+	cause error
+	// isInternalError is true for status 500, which may concern a single path.
+	isInternalError bool
+}
 
 func (e *sourceUnavailableError) Error() string {
 	return "the Vault server is unavailable: " + e.cause.Error()
@@ -150,7 +154,7 @@ func parseVaultResponse(status int, body []byte, data any) (vaultResponse, error
 	case status == http.StatusNotFound && len(content.Errors) == 0 && (isVaultError || isDeletedVersion(content.Data)):
 		return vaultResponse{}, nil
 	case !isVaultError && slices.Contains(conclusiveStatuses, status):
-		return vaultResponse{}, &sourceUnavailableError{fmt.Errorf(
+		return vaultResponse{}, &sourceUnavailableError{cause: fmt.Errorf(
 			"the response with status %d is not in Vault's format; check the proxy at VAULT_ADDR", status)}
 	case status == http.StatusForbidden:
 		return vaultResponse{}, fmt.Errorf(
@@ -165,7 +169,8 @@ func parseVaultResponse(status int, body []byte, data any) (vaultResponse, error
 	}
 	err := fmt.Errorf("unexpected response with status %d and errors %.200q", status, content.Errors)
 	if status >= http.StatusInternalServerError || status == http.StatusPreconditionFailed {
-		return vaultResponse{}, &sourceUnavailableError{err}
+		isInternalError := status == http.StatusInternalServerError
+		return vaultResponse{}, &sourceUnavailableError{cause: err, isInternalError: isInternalError}
 	}
 	return vaultResponse{}, err
 }

@@ -31,6 +31,8 @@ type mockVault struct {
 	// deniedPrefix is a URL path below the mount.
 	deniedPrefix    string
 	paginationLimit int
+	// hasInternalError, if set, selects the URL paths below the mount that answer with status 500.
+	hasInternalError func(path string) bool
 	// A client above quota requests in a second is blocked for blockInterval.
 	quota         int
 	blockInterval time.Duration
@@ -87,6 +89,10 @@ func (v *mockVault) RoundTrip(request *http.Request) (*http.Response, error) {
 		status = http.StatusTooManyRequests
 	case strings.Contains(path, "/ui/mounts/"):
 		data = object{"path": "kv/", "type": "generic", "options": object{"version": "2"}}
+	case v.hasInternalError != nil && v.hasInternalError(path):
+		status = http.StatusInternalServerError
+	case v.deniedPrefix == path && path != "metadata/":
+		status = http.StatusForbidden
 	case query.Has("list"):
 		limit, _ := strconv.Atoi(query.Get("limit"))
 		status, data = v.listKeys(strings.TrimPrefix(path, "metadata/"), query.Get("after"), limit)
