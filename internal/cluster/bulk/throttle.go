@@ -1,0 +1,154 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wayward-custody/sharevault/internal/base/timing"
+)
+
+// DefaultMaxQueueingDelay is the default of [Limits.MaxQueueingDelay].
+const DefaultMaxQueueingDelay = 2 * time.Millisecond
+
+const (
+	// burstSeconds lets a high rate make up for timers that fire late.
+	burstSeconds = 0.02
+	// The slot count stays above 1/minSlotDivisor of [Limits.Concurrency], so a job ends under any load.
+	minSlotDivisor = 128
+	// Each measurement multiplies the slot count by one of these. startFactor applies until the first decrease.
+	startFactor    = 2
+	increaseFactor = 1.1
+	decreaseFactor = 0.75
+)
+
+// Limits bound the load of a job.
+type Limits struct {
+	// Concurrency is the highest number of items in progress.
+	Concurrency int
+	// Rate bounds the cost of the items that start in a second. 0 means no bound.
+	Rate float64
+	// MaxQueueingDelay is the delay of calls in the slowest group above which the job lowers its concurrency, so
+	// that it takes only the capacity that clients leave. With 0 it never yields.
+	MaxQueueingDelay time.Duration
+}
+
+// Validate returns an error if a field is out of range.
+func (l *Limits) Validate() error {
+	switch {
+	case l.Concurrency < 1:
+		return fmt.Errorf("concurrency is %d, expected at least 1", l.Concurrency)
+	case !(l.Rate >= 0) || math.IsInf(l.Rate, 0):
+		return fmt.Errorf("rate is %v per second, expected a positive number, or 0 for no limit", l.Rate)
+	case l.MaxQueueingDelay < 0:
+		return fmt.Errorf("maximum queueing delay is %v, expected no negative duration", l.MaxQueueingDelay)
+	}
+	return nil
+}
+
+// Throttle applies [Limits] to the runs that share it.
+type Throttle struct {
+	limits  Limits
+	limiter *rate.Limiter
+	// queueHead admits the waiters in order, and only its holder waits for onChange.
+	queueHead, onChange timing.Signal
+
+	mutex        sync.Mutex
+	slotCount    float64
+	runningCount int
+	// wasFull is true if an item has waited for a slot since the last measurement.
+	wasFull      bool
+	hasDecreased bool
+}
+
+// NewThrottle returns a throttle that never yields. limits must be valid. See also [StartThrottle].
+func NewThrottle(limits Limits) *Throttle {
+	t := &Throttle{
+		limits: limits, limiter: rate.NewLimiter(rate.Inf, math.MaxInt), slotCount: float64(limits.Concurrency),
+		queueHead: timing.NewSemaphore(1), onChange: timing.NewSignal(),
+	}
+	if limits.Rate > 0 {
+		t.limiter = rate.NewLimiter(rate.Limit(limits.Rate), 1+int(min(limits.Rate*burstSeconds, math.MaxInt32)))
+	}
+	return t
+}
+
+// SetRate changes the rate of a throttle that has one.
+func (t *Throttle) SetRate(unitsPerSecond float64) { t.limiter.SetLimit(rate.Limit(unitsPerSecond)) }
+
+// WaitForBudget charges cost to the rate. It is for an item whose cost is unknown at its start.
+func (t *Throttle) WaitForBudget(ctx context.Context, cost int) error {
+	now, delay := time.Now(), time.Duration(0)
+	for ; cost > 0; cost -= t.limiter.Burst() {
+		delay = t.limiter.ReserveN(now, min(cost, t.limiter.Burst())).DelayFrom(now)
+	}
+	if delay == 0 {
+		return ctx.Err()
+	}
+	return timing.SleepFor(ctx, delay)
+}
+
+func (t *Throttle) acquireSlot(ctx context.Context, cost int) error {
+	if !timing.System.WaitForSignal(ctx, t.queueHead, timing.NoTimeout) {
+		return ctx.Err()
+	}
+	defer timing.System.SendSignal(t.queueHead)
+	if err := t.WaitForBudget(ctx, cost); err != nil {
+		return err
+	}
+	for !t.tryAcquireSlot() {
+		if !timing.System.WaitForSignal(ctx, t.onChange, timing.NoTimeout) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (t *Throttle) tryAcquireSlot() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.runningCount >= int(t.slotCount) {
+		t.wasFull = true
+		return false
+	}
+	t.runningCount++
+	return true
+}
+
+func (t *Throttle) releaseSlot() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.runningCount--
+	timing.System.SendSignal(t.onChange)
+}
+
+func (t *Throttle) getMinSlotCount() float64 {
+	return float64(max(t.limits.Concurrency/minSlotDivisor, 1))
+}
+
+// isBusy reports whether a measurement could affect an item.
+func (t *Throttle) isBusy() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.runningCount > 0 || t.wasFull
+}
+
+// applyQueueingDelay adjusts the slot count to one measurement.
+func (t *Throttle) applyQueueingDelay(delay time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case delay > t.limits.MaxQueueingDelay:
+		t.slotCount, t.hasDecreased = min(t.slotCount, float64(t.runningCount+1))*decreaseFactor, true
+	case t.wasFull && t.hasDecreased:
+		t.slotCount *= increaseFactor
+	case t.wasFull:
+		t.slotCount *= startFactor
+	}
+	t.slotCount, t.wasFull = min(max(t.slotCount, t.getMinSlotCount()), float64(t.limits.Concurrency)), false
+	timing.System.SendSignal(t.onChange)
+}

@@ -1,0 +1,67 @@
+package bulk
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/storage/replica/replicatest"
+)
+
+// Group 2 queues calls once the job and the clients together exceed its capacity. Each group has a slow member.
+func TestThrottleTakesTheCapacityThatClientsLeave(t *testing.T) {
+	const capacity, concurrency = 200, 512
+	synctest.Test(t, func(t *testing.T) {
+		var jobLoad, clientLoad atomic.Int64
+		limits := Limits{Concurrency: concurrency, MaxQueueingDelay: DefaultMaxQueueingDelay}
+		clusterMap := placement.NewLiveMap(replicatest.NewMap(t, 5))
+		startTime := time.Now()
+		throttle, stop := startThrottle(limits, clusterMap, func(_ context.Context, node placement.NodeID) error {
+			delay := 30 * time.Millisecond
+			if node.Member == 0 {
+				delay += time.Since(startTime) / 1000
+			} else if node.Group == 2 {
+				delay += time.Duration(max(jobLoad.Load()+clientLoad.Load()-capacity, 0)) * time.Millisecond
+			}
+			time.Sleep(delay)
+			return nil
+		})
+		defer stop()
+		ctx, cancel := context.WithCancel(t.Context())
+		isFinished := make(chan struct{})
+		go func() {
+			defer close(isFinished)
+			_, _ = Run(ctx, &Job[int]{
+				PartCount: 1,
+				ListPages: func(_ context.Context, _ int, _ string, emit func(Page[int]) error) (err error) {
+					for err == nil {
+						err = emit(Page[int]{Items: make([]int, 1000), Next: "next"})
+					}
+					return err
+				},
+				ProcessItem: func(context.Context, *int) (Outcome, error) {
+					jobLoad.Add(1)
+					defer jobLoad.Add(-1)
+					time.Sleep(97 * time.Millisecond)
+					return "", nil
+				},
+			}, Options{Throttle: throttle})
+		}()
+		for _, step := range []struct{ clientLoad, minLoad, maxLoad int64 }{
+			{0, 140, 230}, {150, 35, 60}, {300, concurrency / minSlotDivisor, concurrency / minSlotDivisor}, {0, 140, 230},
+		} {
+			clientLoad.Store(step.clientLoad)
+			time.Sleep(10 * time.Second)
+			synctest.Wait()
+			require.GreaterOrEqual(t, jobLoad.Load(), step.minLoad, "client load %d", step.clientLoad)
+			require.LessOrEqual(t, jobLoad.Load(), step.maxLoad, "client load %d", step.clientLoad)
+		}
+		cancel()
+		<-isFinished
+	})
+}
