@@ -31,6 +31,9 @@ func JoinNode(ctx context.Context, token *enrollment.Token, bundle string) (name
 		fmt.Sprintf("join-%d-%d-%d.pending", order.Node.Group, order.Node.Member, order.Incarnation))
 	// A local cluster holds the lock of bundle itself.
 	err = RunLocked(keyDirectory, func() error {
+		if err := atomicfile.RemoveTemporaryFiles(pendingKeyFile); err != nil {
+			return err
+		}
 		if name = findJoinedNode(bundle, order); name != "" {
 			return os.RemoveAll(pendingKeyFile)
 		}
@@ -91,6 +94,9 @@ func installGrant(bundle string, token *enrollment.Token, grant *enrollment.Gran
 	files := GetTLSFiles(bundle, process.Name)
 	key, err := os.ReadFile(pendingKeyFile)
 	if err != nil {
+		return err
+	}
+	if err := atomicfile.RemoveTemporaryFiles(files.KeyFile, GetNodeKeyFile(bundle, process.Name)); err != nil {
 		return err
 	}
 	previousIncarnation := token.Order.Incarnation - 1

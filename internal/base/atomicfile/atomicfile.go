@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/wayward-custody/sharevault/internal/base/disklimit"
@@ -74,7 +75,7 @@ func publishFile(file string, write func(io.Writer) error, assignName func(oldNa
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	temporary, err := os.CreateTemp(directory, "."+filepath.Base(file)+".*")
+	temporary, err := os.CreateTemp(directory, getTemporaryPrefix(file)+"*")
 	if err != nil {
 		return err
 	}
@@ -91,6 +92,29 @@ func publishFile(file string, write func(io.Writer) error, assignName func(oldNa
 		return nil // Some SMB and FUSE mounts do not implement fsync for a directory.
 	}
 	return err
+}
+
+func getTemporaryPrefix(file string) string { return "." + filepath.Base(file) + "." }
+
+// RemoveTemporaryFiles removes the copies of files that killed writers have left. The caller must exclude
+// concurrent writers of files.
+func RemoveTemporaryFiles(files ...string) error {
+	for _, file := range files {
+		entries, err := os.ReadDir(filepath.Dir(file))
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			suffix, hasPrefix := strings.CutPrefix(entry.Name(), getTemporaryPrefix(file))
+			if !hasPrefix || strings.Trim(suffix, "0123456789") != "" {
+				continue
+			}
+			if err := os.Remove(filepath.Join(filepath.Dir(file), entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // SyncDirectory makes the creation, renaming and removal of the entries of directory durable.

@@ -106,7 +106,20 @@ func (r *Report) ListCertificates() []Certificate {
 		own := Certificate{Role: RoleNode, Name: id.String(), ExpiryUnixSeconds: node.CertificateExpiryUnixSeconds}
 		certificates = append(append(certificates, own), node.ClientCertificates...)
 	}
-	return SortCertificates(certificates)
+	return removeSuperseded(SortCertificates(certificates), time.Now())
+}
+
+// removeSuperseded omits each expired certificate whose holder has called with a later one. Nodes report
+// a caller's certificate for some minutes after its last use.
+func removeSuperseded(certificates []Certificate, now time.Time) []Certificate {
+	latestExpiries := map[Certificate]uint64{}
+	for _, certificate := range certificates {
+		holder := Certificate{Role: certificate.Role, Name: certificate.Name}
+		latestExpiries[holder] = max(latestExpiries[holder], certificate.ExpiryUnixSeconds)
+	}
+	return slices.DeleteFunc(certificates, func(c Certificate) bool {
+		return c.ExpiryUnixSeconds < min(uint64(now.Unix()), latestExpiries[Certificate{Role: c.Role, Name: c.Name}])
+	})
 }
 
 func (r *Report) listCertificateProblems(now time.Time) []Problem {

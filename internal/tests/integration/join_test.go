@@ -3,6 +3,7 @@ package integration
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/admin/maintenance"
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
+	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -39,6 +41,7 @@ func TestJoinTokenAdmitsOneMachine(t *testing.T) {
 		c.verifySecrets(c.client, secrets)
 		_, err = provision.JoinNode(t.Context(), token, bundle)
 		require.NoError(t, err, "the same machine may repeat its join")
+		requireCleanupOfKilledJoin(t, token, bundle)
 
 		c.destroyNodes(node)
 		repeated := p.requireToken(node, "first")
@@ -285,4 +288,23 @@ func TestNodeJoinsAfterARotationOfTheAuthority(t *testing.T) {
 		require.EqualValues(t, 3, c.nodes[node].incarnation)
 		c.waitUntilHealthy()
 	})
+}
+
+// requireCleanupOfKilledJoin turns the finished join in bundle into one that was killed in each write of a key.
+func requireCleanupOfKilledJoin(t *testing.T, token *enrollment.Token, bundle string) {
+	name, err := provision.JoinNode(t.Context(), token, bundle)
+	require.NoError(t, err)
+	files, killed := provision.GetTLSFiles(bundle, name), t.TempDir()
+	key, err := os.ReadFile(files.KeyFile)
+	require.NoError(t, err)
+	keyDirectory, order := filepath.Join(killed, provision.KeyDirectory), &token.Order
+	pending := fmt.Sprintf("join-%d-%d-%d.pending", order.Node.Group, order.Node.Member, order.Incarnation)
+	for _, file := range []string{pending, "." + pending + ".1", "." + name + ".key.2", "." + name + ".nodekey.3"} {
+		require.NoError(t, atomicfile.Write(filepath.Join(keyDirectory, file), key))
+	}
+	_, err = provision.JoinNode(t.Context(), token, killed)
+	require.NoError(t, err)
+	remaining, err := filepath.Glob(filepath.Join(keyDirectory, ".*.[0-9]*"))
+	require.NoError(t, err)
+	require.Empty(t, remaining)
 }
