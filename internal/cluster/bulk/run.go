@@ -162,14 +162,14 @@ func (r *run[Item]) acquireSlot(ctx context.Context, item *Item) error {
 	if r.GetCost != nil {
 		cost = r.GetCost(item)
 	}
-	return r.Throttle.acquireSlot(ctx, cost)
+	return r.Throttle.AcquireSlot(ctx, cost)
 }
 
 // processItem starts with a slot. It holds none between attempts, so a failing item delays no other.
 func (r *run[Item]) processItem(ctx context.Context, item *Item) (Outcome, error) {
 	for retries := (backoff{timeout: r.RetryTimeout}); ; {
 		outcome, err := r.ProcessItem(ctx, item)
-		r.Throttle.releaseSlot()
+		r.Throttle.ReleaseSlot()
 		if !r.isRetried(err) || !retries.waitForRetry(ctx) || r.acquireSlot(ctx, item) != nil {
 			return outcome, err
 		}

@@ -92,7 +92,8 @@ func (t *Throttle) WaitForBudget(ctx context.Context, cost int) error {
 	return timing.SleepFor(ctx, delay)
 }
 
-func (t *Throttle) acquireSlot(ctx context.Context, cost int) error {
+// AcquireSlot waits until an item of cost may start. After a nil result, the caller must call ReleaseSlot.
+func (t *Throttle) AcquireSlot(ctx context.Context, cost int) error {
 	if !timing.System.WaitForSignal(ctx, t.queueHead, timing.NoTimeout) {
 		return ctx.Err()
 	}
@@ -119,7 +120,8 @@ func (t *Throttle) tryAcquireSlot() bool {
 	return true
 }
 
-func (t *Throttle) releaseSlot() {
+// ReleaseSlot ends an item.
+func (t *Throttle) ReleaseSlot() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.runningCount--
