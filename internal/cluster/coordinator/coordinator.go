@@ -129,19 +129,35 @@ func (c *Coordinator) NewTimestamp(floor register.Timestamp) register.Timestamp 
 
 // Read runs a [register.Reader] until it finishes or ctx ends.
 func (c *Coordinator) Read(ctx context.Context, path string, isContended bool) *register.ReaderResult {
-	return c.runReader(ctx, path, isContended, false)
+	return c.runReader(ctx, path, register.ReadSelection{}, isContended, false)
 }
 
 // ReadRetained is [Coordinator.Read] that also obtains a soft-deleted secret.
 func (c *Coordinator) ReadRetained(ctx context.Context, path string, isContended bool) *register.ReaderResult {
-	return c.runReader(ctx, path, isContended, true)
+	return c.runReader(ctx, path, register.ReadSelection{}, isContended, true)
 }
 
-func (c *Coordinator) runReader(ctx context.Context, path string, isContended, includesSoftDeleted bool) *register.ReaderResult {
+// ReadVersion reads the history of path, and the secret of version. Version 0 selects the latest. Any other
+// needs the history right.
+func (c *Coordinator) ReadVersion(
+	ctx context.Context, path string, version uint64, includesSoftDeleted bool,
+) *register.ReaderResult {
+	return c.runReader(ctx, path, register.ReadSelection{Version: version, NeedsHistory: true}, false, includesSoftDeleted)
+}
+
+// ReadHistory reads the latest value and the history of path, without any share.
+func (c *Coordinator) ReadHistory(ctx context.Context, path string) *register.ReaderResult {
+	return c.runReader(ctx, path, register.ReadSelection{NeedsHistory: true, OmitsSecret: true}, false, false)
+}
+
+func (c *Coordinator) runReader(
+	ctx context.Context, path string, selection register.ReadSelection, isContended, includesSoftDeleted bool,
+) *register.ReaderResult {
 	for {
 		execution := c.newExecution(true)
 		reader := register.NewReader(execution, execution.useMap(path), path, isContended)
 		reader.IncludesSoftDeleted = includesSoftDeleted
+		reader.SetSelection(selection)
 		// A read ends unanswered before ctx only if its key range has moved.
 		if execution.runOperation(ctx, reader); reader.GetResult().IsAnswered || ctx.Err() != nil {
 			return reader.GetResult()

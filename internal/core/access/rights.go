@@ -1,4 +1,4 @@
-// Package access defines read, write and delete rights per path prefix. Client
+// Package access defines read, write, delete and history rights per path prefix. Client
 // certificates and gateway tokens carry them.
 package access
 
@@ -20,12 +20,16 @@ const (
 	Read Permission = 1 << iota
 	Write
 	Delete
+	// History, together with Read, permits reading the secrets of replaced versions.
+	History
+	// WorkerPermissions, on all paths, let a client run the ballots and the maintenance of others.
+	WorkerPermissions = Read | Write | Delete
 	// AllPermissions contains every operation.
-	AllPermissions = Read | Write | Delete
+	AllPermissions = WorkerPermissions | History
 )
 
 // permissionNames is indexed by bit number.
-var permissionNames = []string{"read", "write", "delete"}
+var permissionNames = []string{"read", "write", "delete", "history"}
 
 // String returns the names of the operations in p, joined by "+".
 func (p Permission) String() string {
@@ -114,7 +118,7 @@ func parseGrant(grant string) (prefix string, permissions Permission, err error)
 	for name := range strings.SplitSeq(names, "+") {
 		bit := slices.Index(permissionNames, name)
 		if bit < 0 {
-			return "", 0, fmt.Errorf("grant %q has permission %q, expected read, write or delete", grant, name)
+			return "", 0, fmt.Errorf("grant %q has permission %q, expected read, write, delete or history", grant, name)
 		}
 		permissions |= 1 << bit
 	}

@@ -13,7 +13,7 @@ func TestGrantsEndAtSegmentBoundaries(t *testing.T) {
 		t.Fatal(err)
 	}
 	for path, expected := range map[string]Permission{
-		"app": Read, "app/db2": Read, "app/db": AllPermissions, "app/db/password": AllPermissions, "apple": 0, "ap": 0, "": 0,
+		"app": Read, "app/db2": Read, "app/db": WorkerPermissions, "app/db/password": WorkerPermissions, "apple": 0, "ap": 0, "": 0,
 	} {
 		if actual := rights.GetPermissions(path); actual != expected {
 			t.Errorf("permissions on %q are %q, expected %q", path, actual, expected)
@@ -25,7 +25,7 @@ func TestGrantsEndAtSegmentBoundaries(t *testing.T) {
 }
 
 func TestFullRightsExcludeReservedPaths(t *testing.T) {
-	for path, expected := range map[string]Permission{"sys": 0, "sys/tokens/a": 0, "system": AllPermissions, "a/sys": AllPermissions} {
+	for path, expected := range map[string]Permission{"sys": 0, "sys/tokens/a": 0, "system": WorkerPermissions, "a/sys": WorkerPermissions} {
 		if actual := GetFullRights().GetPermissions(path); actual != expected {
 			t.Errorf("permissions on %q are %q, expected %q", path, actual, expected)
 		}

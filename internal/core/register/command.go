@@ -1,6 +1,7 @@
 package register
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -28,22 +29,27 @@ const (
 	CommandFence CommandKind = iota
 	// CommandPut makes WriteID the next version. Its 28 items must be durable.
 	CommandPut
-	// CommandDelete gives the current version the kind Deletion.
+	// CommandDelete gives Versions the kind Deletion. Without Versions, a soft delete acts on the
+	// latest version, and any other on all. A purge also removes the history and the custom metadata.
 	CommandDelete
 	// CommandEndHandoff records that Stripe of WriteID is durable in its primary group,
 	// if the location of the stripe still equals that in Locations. [Value.NewHandoffEnd] creates it.
 	CommandEndHandoff
 	// CommandRefresh replaces the items of PreviousWriteID by those of WriteID, which
-	// must be durable, and keeps the version. It conflicts unless PreviousWriteID is current.
+	// must be durable, and keeps the version. It conflicts unless a version has PreviousWriteID.
 	CommandRefresh
 	// CommandMove replaces the location of Stripe of WriteID by Target, if the locations
 	// still equal Locations. [PlanMove] creates it.
 	CommandMove
-	// CommandUndelete makes a soft-deleted version readable. It conflicts if the version has no items.
+	// CommandUndelete makes the soft-deleted ones of Versions readable. Without Versions it acts on the
+	// latest version, and conflicts if that has no items.
 	CommandUndelete
-	// CommandExpire erases the version ExpectedVersion if it is soft-deleted until RetainedUntil,
-	// and neither IssuedAt nor the voters' clocks are before that. [Value.NewExpiry] creates it.
+	// CommandExpire erases the latest version if it is ExpectedVersion and soft-deleted until RetainedUntil,
+	// and each replaced version that is due by then. It has no effect if IssuedAt or the voters' clocks
+	// are before RetainedUntil. [State.NewNextExpiry] creates it.
 	CommandExpire
+	// CommandConfigure applies Change to the settings and the custom metadata, and creates no version.
+	CommandConfigure
 	commandKindCount
 )
 
@@ -76,6 +82,15 @@ type Command struct {
 	// waited. The command is superseded once [Value.CheckedVersion] reaches it. A successful
 	// check-and-set therefore settles every write that returned before it began, whatever the clocks.
 	VersionLimit uint64
+	// Policy belongs to a put or a [CommandConfigure].
+	Policy Policy
+	// ImportedVersion, unless 0, is the version that a put creates. It must exceed the latest one.
+	// ImportedAt, unless 0, is the creation time of the new version.
+	ImportedVersion uint64
+	ImportedAt      Timestamp
+	// Versions selects the versions of a delete or undelete. Absent ones are ignored.
+	Versions []uint64
+	Change   SettingsChange
 	// voterTime, unless 0, is the time of the voters' clocks in the ballot that applies the command.
 	voterTime Timestamp
 	// WaitsForLateHomes makes the [Writer] of a put ignore reply time estimates. It is not sent.
@@ -105,6 +120,24 @@ func (m *Command) Code(c *codec.Codec) {
 		codec.Uint(c, &m.RetainedUntil)
 		codec.Uint(c, &m.Retention)
 	}
+	if m.Kind == CommandDelete || m.Kind == CommandUndelete {
+		codec.List(c, &m.Versions, func(version *uint64, c *codec.Codec) { codec.Uint(c, version) })
+		c.Require(len(m.Versions) <= MaxListedVersionCount)
+	}
+	if m.Kind == CommandPut {
+		m.Policy.Code(c)
+		codec.Index(c, &m.ImportedVersion, MaxImportedVersion+1)
+		codec.Uint(c, &m.ImportedAt)
+	}
+	if m.Kind == CommandConfigure {
+		m.Policy.Code(c)
+		m.Change.Code(c)
+	}
+}
+
+// IsEmptyFence reports whether m is the command that changes nothing, by which a reader resolves ballots.
+func (m *Command) IsEmptyFence() bool {
+	return m.Kind == CommandFence && bytes.Equal(codec.Encode(m), codec.Encode(&Command{Kind: CommandFence}))
 }
 
 // limitFence keeps a node that asks for a fence from blocking later writes.
@@ -146,13 +179,17 @@ func (s *State) Apply(command *Command) Outcome {
 	case CommandFence:
 		s.Fence = max(s.Fence, command.Birth)
 	case CommandEndHandoff:
-		if location := &s.Locations[command.Stripe]; s.WriteID == command.WriteID && *location == command.Locations[command.Stripe] {
-			location.endHandoff()
-		}
+		s.updateWrite(command.WriteID, func(value *Value) {
+			if location := &value.Locations[command.Stripe]; *location == command.Locations[command.Stripe] {
+				location.endHandoff()
+			}
+		})
 	case CommandMove:
-		if s.WriteID == command.WriteID && s.Locations == command.Locations {
-			s.Locations[command.Stripe] = command.Target
-		}
+		s.updateWrite(command.WriteID, func(value *Value) {
+			if value.Locations == command.Locations {
+				value.Locations[command.Stripe] = command.Target
+			}
+		})
 	case CommandExpire:
 		s.applyExpiry(command)
 	default:
@@ -167,23 +204,22 @@ func (s *State) applyOnce(command *Command) Outcome {
 		if command.Birth <= s.Fence {
 			return Outcome{Status: StatusFenced}
 		}
-		isConflict := s.hasConflict(command) || command.Kind == CommandRefresh && !s.IsCurrent(command.PreviousWriteID)
+		isConflict := s.hasConflict(command) || command.Kind == CommandRefresh && !s.HasWrite(command.PreviousWriteID)
 		switch {
 		case isConflict:
 		case command.VersionLimit != 0 && s.CheckedVersion >= command.VersionLimit:
 			return Outcome{Status: StatusSuperseded}
 		case command.Kind == CommandRefresh:
-			s.OriginalWriteID = s.GetPayloadWriteID()
-			s.WriteID, s.RefreshedAt, s.Locations = command.WriteID, max(command.IssuedAt, 1), command.Locations
+			s.updateWrite(command.PreviousWriteID, func(value *Value) {
+				value.OriginalWriteID = value.GetPayloadWriteID()
+				value.WriteID, value.RefreshedAt, value.Locations = command.WriteID, max(command.IssuedAt, 1), command.Locations
+			})
 		case command.Kind == CommandPut:
-			s.Value = Value{
-				Version: s.Version + 1, WriteID: command.WriteID, CreatedAt: command.IssuedAt, Locations: command.Locations, CheckedVersion: s.CheckedVersion,
-			}
-			if command.HasCondition {
-				s.CheckedVersion = s.Version
-			}
+			s.applyPut(command)
 		case command.Kind == CommandUndelete:
-			s.DeletedAt, s.Deletion, s.RetainedUntil = 0, DeletionErased, 0
+			s.applyUndelete(command)
+		case command.Kind == CommandConfigure:
+			s.applyConfiguration(command)
 		default:
 			s.applyDelete(command)
 		}

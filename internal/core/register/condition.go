@@ -25,10 +25,23 @@ func (v *Value) getComparedVersion(command *Command) uint64 {
 	return v.Version
 }
 
-// hasConflict reports whether v fails a condition of command.
-func (v *Value) hasConflict(command *Command) bool {
-	return command.HasCondition && command.ExpectedVersion != v.getComparedVersion(command) ||
-		command.RequiredState == StateReadable && !v.IsReadable() ||
-		command.RequiredState == StateUnreadable && v.IsReadable() ||
-		command.Kind == CommandUndelete && !v.HasSecret()
+// hasConflict reports whether s fails a condition of command.
+func (s *State) hasConflict(command *Command) bool {
+	if command.HasCondition && command.ExpectedVersion != s.getComparedVersion(command) ||
+		command.RequiredState == StateReadable && !s.IsReadable() ||
+		command.RequiredState == StateUnreadable && s.IsReadable() {
+		return true
+	}
+	switch {
+	case command.Kind == CommandUndelete:
+		return len(command.Versions) == 0 && !s.HasSecret()
+	case command.Kind == CommandConfigure:
+		return s.Settings.hasConflict(command)
+	case command.Kind != CommandPut:
+		return false
+	case command.ImportedVersion != 0:
+		return command.ImportedVersion <= s.Version
+	default:
+		return !command.HasCondition && (command.Policy.RequiresCAS || s.Settings.RequiresCAS)
+	}
 }

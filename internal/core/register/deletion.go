@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -31,8 +32,32 @@ func (v *Value) IsReadable() bool { return v.Version != 0 && v.DeletedAt == 0 }
 // IsSoftDeleted reports whether v is deleted and can be restored.
 func (v *Value) IsSoftDeleted() bool { return v.Version != 0 && v.Deletion == DeletionSoft }
 
-// applyDelete never weakens a deletion, and never extends a retention time.
-func (v *Value) applyDelete(command *Command) {
+func (s *State) applyDelete(command *Command) {
+	isSoft, isPurge := command.Deletion == DeletionSoft, command.Deletion == DeletionPurged
+	s.updateVersions(func(v *Value) {
+		if isPurge || slices.Contains(command.Versions, v.Version) ||
+			len(command.Versions) == 0 && (!isSoft || v == &s.Value) {
+			if v.markDeleted(command); !isSoft {
+				s.DestroyedVersion = max(s.DestroyedVersion, v.Version)
+			}
+		}
+	})
+	if isPurge {
+		s.History, s.CustomMetadata = History{DestroyedVersion: s.DestroyedVersion}, ""
+	}
+}
+
+func (s *State) applyUndelete(command *Command) {
+	s.updateVersions(func(v *Value) {
+		isSelected := slices.Contains(command.Versions, v.Version) || len(command.Versions) == 0 && v == &s.Value
+		if isSelected && v.IsSoftDeleted() {
+			v.DeletedAt, v.Deletion, v.RetainedUntil = 0, DeletionErased, 0
+		}
+	})
+}
+
+// markDeleted never weakens a deletion, and never extends a retention time.
+func (v *Value) markDeleted(command *Command) {
 	switch {
 	case v.IsReadable():
 		v.DeletedAt, v.Deletion = max(command.IssuedAt, 1), command.Deletion
@@ -46,18 +71,47 @@ func (v *Value) applyDelete(command *Command) {
 	}
 }
 
-// applyExpiry needs no decision. A repeated command can only match a soft deletion of the
-// same version whose retention time has also passed.
-func (v *Value) applyExpiry(command *Command) {
-	if v.IsSoftDeleted() && v.Version == command.ExpectedVersion && v.RetainedUntil == command.RetainedUntil &&
-		command.IssuedAt >= v.RetainedUntil {
-		v.Deletion, v.RetainedUntil = DeletionErased, 0
+// applyExpiry needs no decision. A repeated command can only match a version whose time has also passed.
+func (s *State) applyExpiry(command *Command) {
+	if command.IssuedAt < command.RetainedUntil {
+		return
 	}
+	isDue := func(v RetainedVersion) bool { return v.ExpiresAt <= command.RetainedUntil }
+	s.setRetained(slices.DeleteFunc(slices.Clone(s.Retained), isDue))
+	s.updateVersions(func(v *Value) {
+		isSelected := v != &s.Value || v.Version == command.ExpectedVersion && v.RetainedUntil == command.RetainedUntil
+		if isSelected && v.IsSoftDeleted() && v.RetainedUntil <= command.RetainedUntil {
+			v.Deletion, v.RetainedUntil = DeletionErased, 0
+		}
+	})
 }
 
 // NewExpiry returns the [CommandExpire] of the soft deletion of v. now is the issuer's wall clock.
 func (v *Value) NewExpiry(now Timestamp) Command {
 	return Command{Kind: CommandExpire, IssuedAt: now, ExpectedVersion: v.Version, RetainedUntil: v.RetainedUntil}
+}
+
+// FindNextExpiry returns the earliest time at which a [CommandExpire] erases a write of s.
+func (s *State) FindNextExpiry() (dueAt Timestamp, isFound bool) {
+	dueAt = math.MaxUint64
+	for value := range s.AllWrites() {
+		if value.IsSoftDeleted() {
+			dueAt, isFound = min(dueAt, value.RetainedUntil), true
+		}
+	}
+	for index := range s.Retained {
+		if version := &s.Retained[index]; version.HasSecret() {
+			dueAt, isFound = min(dueAt, version.ExpiresAt), true
+		}
+	}
+	return dueAt, isFound
+}
+
+// NewNextExpiry returns the [CommandExpire] for the result of [State.FindNextExpiry].
+func (s *State) NewNextExpiry(now Timestamp) Command {
+	command := s.NewExpiry(now)
+	command.RetainedUntil, _ = s.FindNextExpiry()
+	return command
 }
 
 // minClockCount is the number of voters whose clocks must confirm an expiry. It exceeds one

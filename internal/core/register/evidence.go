@@ -2,6 +2,7 @@ package register
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -11,8 +12,9 @@ import (
 // evidence decides, from replies received after a read began, which values the
 // read may return.
 type evidence struct {
-	layout   *placement.Layout
-	answered placement.VoterSet
+	layout    *placement.Layout
+	selection ReadSelection
+	answered  placement.VoterSet
 	// floors holds the lowest [ReadReply.GetReadFloor] of each voter.
 	floors [placement.StripeCount][placement.GroupSize]Ballot
 	// candidates holds the reported proposals, highest ballot first.
@@ -25,6 +27,10 @@ type evidence struct {
 type candidate struct {
 	ballot Ballot
 	value  Value
+	// history is nil unless the read needs it.
+	history *History
+	// selected is the version that the read asks for, or a zero value.
+	selected *Value
 	// isReplicated is true once a write quorum is known to have accepted the proposal irrevocably. Every
 	// later read quorum then reports it, and it survives whatever an acknowledged write survives.
 	isReplicated bool
@@ -43,17 +49,25 @@ type candidate struct {
 }
 
 // addCandidate keeps different values under one ballot apart, because one of them is a lie.
-func (e *evidence) addCandidate(ballot Ballot, value *Value) *candidate {
+// history may be nil.
+func (e *evidence) addCandidate(ballot Ballot, value *Value, history *History) *candidate {
+	var ownHistory *History
+	if e.selection.includesHistory() {
+		ownHistory = new(*cmp.Or(history, &History{}))
+	}
 	index, _ := slices.BinarySearchFunc(e.candidates, ballot, func(c *candidate, ballot Ballot) int {
 		return ballot.Compare(c.ballot)
 	})
 	for ; index < len(e.candidates) && e.candidates[index].ballot == ballot; index++ {
-		if e.candidates[index].value == *value {
-			return e.candidates[index]
+		if c := e.candidates[index]; c.value == *value && (ownHistory == nil || ownHistory.isEqual(c.history)) {
+			return c
 		}
 	}
-	isInitial := ballot == Ballot{} && *value == Value{}
-	added := &candidate{ballot: ballot, value: *value, isReplicated: isInitial}
+	isInitial := ballot == Ballot{} && *value == Value{} && (ownHistory == nil || ownHistory.isEqual(&History{}))
+	added := &candidate{ballot: ballot, value: *value, history: ownHistory, isReplicated: isInitial}
+	if added.selected = selectVersion(&added.value, ownHistory, e.selection.Version); added.selected == nil {
+		added.selected = new(Value)
+	}
 	e.candidates = slices.Insert(e.candidates, index, added)
 	return added
 }
@@ -68,14 +82,14 @@ func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *
 	if !isPrimary {
 		return
 	}
-	committed := e.addCandidate(reply.CommittedBallot, &reply.Committed)
+	committed := e.addCandidate(reply.CommittedBallot, &reply.Committed, reply.History)
 	committed.committers[stripe] = committed.committers[stripe].Add(node.Member)
 	e.updateChoice(committed)
 	if !reply.Role.IsVoterOf(e.layout) {
 		return
 	}
 	if reply.Accepted != nil {
-		accepted := e.addCandidate(reply.Accepted.Ballot, &reply.Accepted.State.Value)
+		accepted := e.addCandidate(reply.Accepted.Ballot, &reply.Accepted.State.Value, &reply.Accepted.State.History)
 		accepted.acceptors[stripe] = accepted.acceptors[stripe].Add(node.Member)
 		e.addVote(accepted, node, &reply.Voter)
 		if request.NeedsState {

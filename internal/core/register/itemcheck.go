@@ -155,6 +155,11 @@ func (c *itemCheck) awaitsReply() bool {
 	return false
 }
 
+// isPending ends the wait for an overdue holder if the other replies permit a decision. c may be nil.
+func (c *itemCheck) isPending() bool {
+	return c != nil && c.awaitsReply() && (!c.isOverdue() || !c.isRecoverable() && !c.hasLostStripe())
+}
+
 func (c *itemCheck) isOverdue() bool {
 	return c.environment.GetElapsedTime()-c.startedAt > GetVoteTimeout(c.environment.GetQueueingDelay())
 }

@@ -229,14 +229,29 @@ func (m *WithdrawNotice) Code(c *codec.Codec) {
 	c.Flags(&m.IsRetraction, &m.IsPreempted)
 }
 
+// ReadSelection is what a read returns. The zero value is a plain read of the latest version.
+type ReadSelection struct {
+	// Version, unless 0, is the version to read. It implies NeedsHistory.
+	Version uint64
+	// NeedsHistory asks for the [History].
+	NeedsHistory bool
+	// OmitsSecret asks for no share.
+	OmitsSecret bool
+}
+
+func (s *ReadSelection) includesHistory() bool { return s.NeedsHistory || s.Version != 0 }
+
 // ReadRequest asks for a node's record and shares.
 type ReadRequest struct {
 	Key placement.KeyID
 	// Path is the preimage of Key, by which the node checks the reader's rights.
 	Path string
+	ReadSelection
 	// WriteID selects the share to return. If it is zero, the node returns its
-	// shares of the committed and the accepted proposal.
+	// shares of the selected version in the committed and the accepted proposal.
 	WriteID sharing.WriteID
+	// MayReadHistory is set by the node if the sender may have shares of replaced versions. It is not sent.
+	MayReadHistory bool
 	// Degraded is nil unless the node is to help compute the share of another home.
 	Degraded *DegradedOrder
 	// combination is the reader's state, in its request to a combiner. It is not sent.
@@ -259,7 +274,10 @@ func (m *ReadRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
 	c.Array(m.WriteID[:])
 	codec.Optional(c, &m.Degraded, (*DegradedOrder).Code)
-	c.Flags(&m.NeedsState, &m.NeedsVote)
+	hasVersion := m.Version != 0
+	if c.Flags(&m.NeedsState, &m.NeedsVote, &m.NeedsHistory, &m.OmitsSecret, &hasVersion); hasVersion {
+		codec.Uint(c, &m.Version)
+	}
 }
 
 // Share is one share of one write.
@@ -294,6 +312,8 @@ type ReadReply struct {
 	Floor           Ballot
 	CommittedBallot Ballot
 	Committed       Value
+	// History is that of the committed state, if the request needs it.
+	History *History
 	// Accepted holds only the value of its state, unless the request needs more.
 	Accepted *Proposal
 	// CanOmitAccepted is true if Accepted is retracted, or gives a read the same result as Committed.
@@ -331,6 +351,12 @@ func (m *ReadReply) SetRecord(record *Record, retraction *Retraction, request *R
 	}
 	if record.Accepted != nil && !request.NeedsState {
 		m.Accepted = &Proposal{Ballot: record.Accepted.Ballot, State: State{Value: record.Accepted.State.Value}}
+		if request.includesHistory() {
+			m.Accepted.State.History = record.Accepted.State.History
+		}
+	}
+	if request.includesHistory() {
+		m.History = new(record.Committed.State.History)
 	}
 }
 
@@ -352,20 +378,31 @@ func (m *ReadReply) AppendWriteIDs(writeIDs []sharing.WriteID, request *ReadRequ
 	if request.WriteID != (sharing.WriteID{}) {
 		return append(writeIDs, request.WriteID)
 	}
-	if m.Committed.IsReadable() {
-		writeIDs = append(writeIDs, m.Committed.WriteID)
-	}
-	if m.Accepted != nil && m.Accepted.State.IsReadable() && !slices.Contains(writeIDs, m.Accepted.State.WriteID) {
-		writeIDs = append(writeIDs, m.Accepted.State.WriteID)
+	for _, value := range m.SelectValues(request) {
+		if value != nil && value.IsReadable() && !request.OmitsSecret && !slices.Contains(writeIDs, value.WriteID) {
+			writeIDs = append(writeIDs, value.WriteID)
+		}
 	}
 	return writeIDs
+}
+
+// SelectValues returns the version of request in the committed and in the accepted state. Each may be nil.
+func (m *ReadReply) SelectValues(request *ReadRequest) (values [2]*Value) {
+	values[0] = selectVersion(&m.Committed, m.History, request.Version)
+	if m.Accepted != nil {
+		values[1] = selectVersion(&m.Accepted.State.Value, &m.Accepted.State.History, request.Version)
+	}
+	return values
 }
 
 // Code implements [codec.Message].
 func (m *ReadReply) Code(c *codec.Codec) {
 	m.Voter.Code(c)
 	m.Role.Code(c)
-	c.Flags(&m.IsReady, &m.LacksItem, &m.CanOmitAccepted)
+	hasHistory := m.History != nil
+	if c.Flags(&m.IsReady, &m.LacksItem, &m.CanOmitAccepted, &hasHistory); hasHistory {
+		codec.Optional(c, &m.History, (*History).Code)
+	}
 	codec.List(c, &m.Sums, (*PaddedShare).Code)
 	c.Require(len(m.Sums) <= 2) // One for each write that the reply lists.
 	m.Floor.Code(c)

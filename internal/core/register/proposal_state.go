@@ -25,14 +25,14 @@ func (p *Proposer) proposeState() {
 		state, outcomes := p.applyCommands()
 		isAdopted := p.reported.adopted.State.IsCurrent(state.WriteID)
 		mustKeep := isAdopted && !p.canOmitWrite(state.WriteID)
-		switch {
-		case !state.HasSecret() || mustKeep && !p.replacesCommittedSecret(state.WriteID):
+		needsCheck := state.HasSecret() && (!mustKeep || p.replacesCommittedSecret(state.WriteID))
+		switch hasStartedCheck := p.startRetainedChecks(&state); {
+		case needsCheck && (p.check == nil || p.check.request.WriteID != state.WriteID):
+			p.check = p.startItemCheck(&state.Value)
+		case hasStartedCheck, p.rejectUnverifiedRetainedWrites():
+		case !needsCheck:
 			p.sendAccept(&state, outcomes, ItemEpochs{})
 			return
-		case p.check == nil || p.check.request.WriteID != state.WriteID:
-			name := sharing.WriteName{Key: p.layout.Key, WriteID: state.WriteID}
-			p.check = newItemCheck(p.environment, p.clusterMap, name, &state.Locations)
-			p.check.askHolders()
 		case p.check.isRecoverable() && (isAdopted || !p.check.hasLostStripe()):
 			p.sendAccept(&state, outcomes, p.check.getEpochs(p.layout))
 			return
@@ -56,10 +56,8 @@ func (p *Proposer) proposeState() {
 	}
 }
 
-// awaitsItemCheck ends the wait for an overdue holder if the other replies permit a decision.
 func (p *Proposer) awaitsItemCheck() bool {
-	check := p.check
-	return check != nil && check.awaitsReply() && (!check.isOverdue() || !check.isRecoverable() && !check.hasLostStripe())
+	return p.check.isPending() || slices.ContainsFunc(p.retainedChecks, (*itemCheck).isPending)
 }
 
 // applyCommands returns the adopted state after the commands. It fences a command whose write is lost.

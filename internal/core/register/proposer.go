@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -23,6 +24,8 @@ type Proposer struct {
 	// check is the evidence of the items of the write to propose, and lostWrites holds those that failed it.
 	check      *itemCheck
 	lostWrites []sharing.WriteID
+	// retainedChecks holds the evidence of the other writes that the commands create.
+	retainedChecks []*itemCheck
 	// unrecoverableWrites holds those of lostWrites that no further report could make readable.
 	unrecoverableWrites []sharing.WriteID
 	// grantedPromises holds the last promise of each voter, whether or not it counts.
@@ -113,7 +116,8 @@ func (p *Proposer) Start() {
 // HandleReply implements [Operation].
 func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
 	if request, isCheck := call.(*ItemCheckRequest); isCheck {
-		if p.accepts == nil && p.check.handleReply(node, request, reply) {
+		handleReply := func(check *itemCheck) bool { return check.handleReply(node, request, reply) }
+		if p.accepts == nil && (handleReply(p.check) || slices.ContainsFunc(p.retainedChecks, handleReply)) {
 			p.advanceBallot(false)
 		}
 		return
@@ -251,7 +255,7 @@ func (p *Proposer) sendAccept(state *State, outcomes []Outcome, epochs ItemEpoch
 	proposal.Sign(p.environment.GetAuthenticator(), p.prepare.Path)
 	p.result.Proposal, p.result.Outcomes = proposal, outcomes
 	p.origin = p.findOrigin(&state.Value)
-	request := &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, Origin: p.origin, ItemEpochs: epochs}
+	request := &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, Origin: p.origin, ItemEpochs: p.addRetainedEpochs(epochs)}
 	p.accepts = newRound(p.environment, p.layout, request)
 	p.accepts.askNearestQuorum(p.needsAllGroups(), false)
 }
@@ -267,11 +271,15 @@ func (p *Proposer) announceCommit() {
 	for stripe, asked := range p.confirmations.asked {
 		p.notifyMembers(p.layout.Primaries[stripe], placement.AllMembers&^asked, withState)
 	}
+	var groups []placement.GroupID
 	for _, state := range []*State{&p.reported.adopted.State, &proposal.State} {
-		for group := range state.AllOtherGroups(p.layout.Primaries) {
-			if p.clusterMap.HasGroup(group) && !p.clusterMap.IsRemoved(group) {
-				p.notifyMembers(group, placement.AllMembers, withState)
-			}
+		for value := range state.AllVersions() {
+			groups = slices.AppendSeq(groups, value.AllOtherGroups(p.layout.Primaries))
+		}
+	}
+	for index, group := range groups {
+		if slices.Index(groups, group) == index && p.clusterMap.HasGroup(group) && !p.clusterMap.IsRemoved(group) {
+			p.notifyMembers(group, placement.AllMembers, withState)
 		}
 	}
 }

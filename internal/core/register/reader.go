@@ -64,10 +64,13 @@ type Reader struct {
 type ReaderResult struct {
 	// IsAnswered is false if the read was refused.
 	IsAnswered bool
-	Value      Value
+	// Value is the selected version, or zero if the path lacks it.
+	Value Value
+	// State is nil unless the [ReadSelection] includes the history. It has only the latest value and the history.
+	State *State
 	// Secret is set if Value is readable, and with [Reader.IncludesSoftDeleted] if it is soft-deleted.
 	Secret []byte
-	// UnreadableVersion is nonzero if a refused read established the latest version, but lacked its shares
+	// UnreadableVersion is nonzero if a refused read established the selected version, but lacked its shares
 	// although a promise quorum answered. That includes an unfinished write whose shares are lost.
 	UnreadableVersion uint64
 	// UnreadableValue is the value of UnreadableVersion, if that is nonzero.
@@ -93,6 +96,11 @@ func NewReader(environment ReadEnvironment, clusterMap *placement.Map, path stri
 		placement.ShareThreshold,
 	)
 	return r
+}
+
+// SetSelection makes r read more than, or something other than, the latest secret. Call it before Start.
+func (r *Reader) SetSelection(selection ReadSelection) {
+	r.evidence.selection, r.sources.selection = selection, selection
 }
 
 // GetResult returns the result once IsDone is true.
@@ -200,10 +208,10 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 		r.handleItemReport(node, request, reply)
 	default:
 		r.resolution.handleReply(node, call, reply)
-		if decision := r.resolution.decision; decision != nil {
+		if decision := r.resolution.decision; decision != nil && decision.Proposal != nil {
 			// The delegate may have prepared before the read began, but a write quorum
 			// accepted after that, so no higher ballot was chosen before it.
-			resolved := r.evidence.addCandidate(decision.Ballot, &decision.Value)
+			resolved := r.evidence.addCandidate(decision.Ballot, &decision.Value, &decision.Proposal.State.History)
 			resolved.isReplicated, resolved.isFresh = true, true
 		}
 	}
@@ -234,7 +242,7 @@ func (r *Reader) advanceRead(hasFailed bool) {
 	case r.isDone:
 		return
 	case target != nil:
-		r.sources.askShareHolders(&target.value, r.shares)
+		r.sources.askShareHolders(target.selected, r.shares)
 	case hasFailed && r.hasAskedWriteQuorum:
 		r.askWriteQuorum()
 	case hasFailed:
@@ -263,9 +271,12 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 		if !r.evidence.isReturnable(c) {
 			continue
 		}
-		needsShares := c.value.IsReadable() || r.IncludesSoftDeleted && c.value.IsSoftDeleted()
-		if !needsShares || r.combineShares(&c.value) {
-			r.result.IsAnswered, r.result.Value, r.result.UnreadableVersion = true, c.value, 0
+		needsShares := c.selected.IsReadable() || r.IncludesSoftDeleted && c.selected.IsSoftDeleted()
+		if !needsShares || r.evidence.selection.OmitsSecret || r.combineShares(c.selected) {
+			r.result.IsAnswered, r.result.Value, r.result.UnreadableVersion = true, *c.selected, 0
+			if c.history != nil {
+				r.result.State = &State{Value: c.value, History: *c.history}
+			}
 			r.Abort()
 			return nil
 		}
@@ -278,7 +289,7 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 		unreadable = r.evidence.findUnrecoverableCandidate()
 	}
 	if unreadable != nil && r.layout.IsPromiseQuorum(r.evidence.answered) {
-		r.result.UnreadableVersion, r.result.UnreadableValue = unreadable.value.Version, &unreadable.value
+		r.result.UnreadableVersion, r.result.UnreadableValue = unreadable.selected.Version, unreadable.selected
 	}
 	return target
 }
@@ -336,7 +347,7 @@ func (r *Reader) escalateRead(now time.Duration) {
 	}
 	var value *Value
 	if target != nil {
-		value = &target.value
+		value = target.selected
 	}
 	if r.escalationCount == 1 {
 		r.sources.markOverdueMembers(now)

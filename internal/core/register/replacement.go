@@ -53,7 +53,7 @@ func (e *evidence) findUnrecoverableCandidate() *candidate {
 		if !c.isReplicated && !isWitnessed(c.acceptors) {
 			continue
 		}
-		if c.check == nil || !c.check.isUnrecoverable() {
+		if c.check == nil || !c.check.isUnrecoverable() || c.selected != &c.value {
 			break
 		}
 		return c

@@ -63,7 +63,7 @@ func (r *Retraction) canOmitAccepted(record *Record) bool {
 // same result. A fence, a refresh or a change of locations does. A delete and an undelete also end
 // with the value of base, but apply two commands.
 func (s *State) preservesValue(base *State) bool {
-	if !s.IsLogicallyEqual(&base.Value) {
+	if !s.IsLogicallyEqual(&base.Value) || !s.isLogicallyEqual(&base.History) {
 		return false
 	}
 	appliedCount := 0

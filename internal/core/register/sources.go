@@ -28,6 +28,7 @@ const (
 // the sources of shares, voterplan.go further voters, and hedge.go the deadlines.
 type shareSources struct {
 	path        string
+	selection   ReadSelection
 	environment ReadEnvironment
 	clusterMap  *placement.Map
 	layout      *placement.Layout
@@ -251,7 +252,7 @@ func (s *shareSources) askMembers(source *sourceGroup, members placement.MemberS
 }
 
 func (s *shareSources) newRequest(target *Value) *ReadRequest {
-	request := &ReadRequest{Key: s.layout.Key, Path: s.path}
+	request := &ReadRequest{Key: s.layout.Key, Path: s.path, ReadSelection: s.selection}
 	if target != nil {
 		request.WriteID = target.WriteID
 	}

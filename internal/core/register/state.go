@@ -43,7 +43,7 @@ func (b *Ballot) Code(c *codec.Codec) {
 	codec.Uint(c, &b.Proposer)
 }
 
-// Value is the part of a register's state that a reader needs.
+// Value is one version. That of a [State] is the latest, and all that a plain read needs.
 type Value struct {
 	// Version is 0 if the path was never written.
 	Version   uint64
@@ -60,6 +60,8 @@ type Value struct {
 	OriginalWriteID sharing.WriteID
 	// CheckedVersion is the highest version that a put with a condition wrote, or 0. See [Command.VersionLimit].
 	CheckedVersion uint64
+	// CustomMetadata belongs to the path, and is set only in its latest value, even at version 0.
+	CustomMetadata CustomMetadata
 }
 
 // GetPayloadWriteID returns the write ID that the payload of v is bound to.
@@ -75,13 +77,21 @@ func (v *Value) IsCurrent(writeID sharing.WriteID) bool { return v.HasSecret() &
 
 // Code implements [codec.Message].
 func (v *Value) Code(c *codec.Codec) {
+	var flag bool
+	v.codeWithFlag(c, &flag)
+	c.Require(!flag)
+}
+
+// codeWithFlag also codes a flag of the enclosing type, which costs no byte.
+func (v *Value) codeWithFlag(c *codec.Codec, flag *bool) {
 	codec.Uint(c, &v.Version)
 	c.Array(v.WriteID[:])
 	codec.Uint(c, &v.CreatedAt)
 	// Format 1 has no third flag, so its tombstones decode as [DeletionErased].
 	isDeleted, isRefreshed, hasKind := v.DeletedAt != 0, v.RefreshedAt != 0, v.Deletion != DeletionErased
-	isChecked := v.CheckedVersion != 0 // Format 2 has no fourth flag.
-	if c.Flags(&isDeleted, &isRefreshed, &hasKind, &isChecked); isDeleted {
+	isChecked := v.CheckedVersion != 0    // Format 2 has no fourth flag.
+	hasMetadata := v.CustomMetadata != "" // Format 7 has no flag after the fourth.
+	if c.Flags(&isDeleted, &isRefreshed, &hasKind, &isChecked, &hasMetadata, flag); isDeleted {
 		codec.Uint(c, &v.DeletedAt)
 	}
 	if hasKind {
@@ -99,6 +109,10 @@ func (v *Value) Code(c *codec.Codec) {
 	if isChecked {
 		codec.Uint(c, &v.CheckedVersion)
 		c.Require(v.CheckedVersion != 0)
+	}
+	if hasMetadata {
+		v.CustomMetadata.Code(c)
+		c.Require(v.CustomMetadata != "")
 	}
 	v.Locations.Code(c)
 }
@@ -130,13 +144,17 @@ func getTag(writeID sharing.WriteID) uint64 { return binary.BigEndian.Uint64(wri
 // of at most Fence. No command with such a birth applies later.
 type State struct {
 	Value
+	History
 	Fence     Timestamp
 	Decisions []Decision
 }
 
 // Code implements [codec.Message].
 func (s *State) Code(c *codec.Codec) {
-	s.Value.Code(c)
+	hasHistory := !s.isEqual(&History{})
+	if s.codeWithFlag(c, &hasHistory); hasHistory {
+		s.History.Code(c)
+	}
 	codec.Uint(c, &s.Fence)
 	codec.List(c, &s.Decisions, (*Decision).Code)
 	c.Require(len(s.Decisions) <= maxDecisionCount)
@@ -178,7 +196,7 @@ type ItemStatus uint8
 const (
 	// ItemUndecided means that the item's write may still commit.
 	ItemUndecided ItemStatus = iota
-	// ItemCurrent means that the item belongs to the current version.
+	// ItemCurrent means that the item belongs to the latest or a retained version.
 	ItemCurrent
 	// ItemObsolete means that no later state needs the item.
 	ItemObsolete
@@ -186,11 +204,11 @@ const (
 
 // ClassifyItem classifies an item that group, of site, holds. s must be chosen.
 //
-// An item of the current write is obsolete only in a site that its stripe has left, because
+// An item of a write of s is obsolete only in a site that its stripe has left, because
 // no move leads back there. In any other, a later state may name the group.
 func (s *State) ClassifyItem(item *ItemHeader, group placement.GroupID, site int) ItemStatus {
-	if s.IsCurrent(item.WriteID) {
-		switch location := &s.Locations[item.Stripe]; {
+	if value := s.FindWrite(item.WriteID); value != nil {
+		switch location := &value.Locations[item.Stripe]; {
 		case location.NamesGroup(group):
 			return ItemCurrent
 		case location.OtherSites.Contains(site):
@@ -226,5 +244,6 @@ func (p *Proposal) Code(c *codec.Codec) {
 // IsEqual reports whether p and other have the same encoding.
 func (p *Proposal) IsEqual(other *Proposal) bool {
 	return p.Ballot == other.Ballot && p.Signature == other.Signature && p.State.Value == other.State.Value &&
-		p.State.Fence == other.State.Fence && slices.Equal(p.State.Decisions, other.State.Decisions)
+		p.State.Fence == other.State.Fence && slices.Equal(p.State.Decisions, other.State.Decisions) &&
+		p.State.isEqual(&other.State.History)
 }

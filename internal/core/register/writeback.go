@@ -50,7 +50,7 @@ func (r *Reader) handleWriteBackVote(node placement.NodeID, request *AcceptReque
 	if vote == nil || !vote.IsReady || !vote.Role.IsVoterOf(&r.layout) {
 		return
 	}
-	c := r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value)
+	c := r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value, &request.Proposal.State.History)
 	if stripe, _ := r.layout.FindStripe(node.Group); vote.IsGranted {
 		r.evidence.addVote(c, node, &vote.Voter)
 	} else if request.ItemEpochs.IsOutdated(stripe, vote.Epoch) {

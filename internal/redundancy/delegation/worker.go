@@ -49,8 +49,7 @@ func (w *Worker) RunTask(ctx context.Context, node placement.NodeID, task *Task)
 
 // isRecent is always true for the empty fence of a reader, which may not be its own delegate.
 func (w *Worker) isRecent(request *register.SubmitRequest) bool {
-	return request.Command == register.Command{Kind: register.CommandFence} ||
-		request.Nonce.Time+maxCommandAge >= w.GetWallTime()
+	return request.Command.IsEmptyFence() || request.Nonce.Time+maxCommandAge >= w.GetWallTime()
 }
 
 func (w *Worker) runMaintenance(

@@ -62,7 +62,7 @@ func (s *Signed) verifyKey(credentials *identity.Credentials, id OrderID) (ident
 
 // isWorker reports whether peer may order verified rebuilds. Such a client can read every secret anyway.
 func isWorker(peer *identity.Peer) bool {
-	return peer.Role == identity.RoleClient && peer.Rights.AllowsEverywhere(access.AllPermissions)
+	return peer.Role == identity.RoleClient && peer.Rights.AllowsEverywhere(access.WorkerPermissions)
 }
 
 // verifyOrder returns the order in s and its signer, who is an operator or a worker.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -70,15 +71,16 @@ func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*d
 		task := &departureTask{Departure: departures[index]}
 		task.item, task.stripe = a.describeItem(task.WriteName, itemBuffer)
 		record, err := a.Replica.GetRecord(task.Key)
-		value := &record.Committed.State.Value
-		task.current = sharing.WriteName{Key: task.Key, WriteID: value.WriteID}
-		task.holder = value.Locations[task.stripe].GetHolder()
+		committed := &record.Committed.State
+		value := cmp.Or(committed.FindWrite(task.WriteID), committed.FindSuccessor(task.Version))
 		switch {
-		case err != nil || !value.IsCurrent(task.WriteID) && !a.Replica.MustVerifySuccessor(task.Key, value):
+		case err != nil || !committed.HasWrite(task.WriteID) && !a.Replica.MustVerifySuccessor(task.Key, value):
 			a.Replica.FinishDeparture(task.Departure, err == nil)
 		case !task.item.IsPresent:
 			a.Replica.FinishDeparture(task.Departure, a.Replica.IsItemAbsent(task.WriteName))
 		default:
+			task.current = sharing.WriteName{Key: task.Key, WriteID: value.WriteID}
+			task.holder = value.Locations[task.stripe].GetHolder()
 			tasks = append(tasks, task)
 		}
 	})

@@ -13,9 +13,9 @@ const ChangePermissions = access.Write | access.Delete
 type Rights struct{ *identity.Peer }
 
 // GetProposalPermissions returns the changes that the holder's proposals for path may make. A
-// node has none. Operators, and clients with every right, run the ballots of others on all paths.
+// node has none. Operators, and clients with read, write and delete, run the ballots of others on all paths.
 func (r Rights) GetProposalPermissions(path string) access.Permission {
-	if r.Role == identity.RoleOperator || r.Role == identity.RoleClient && r.Rights.AllowsEverywhere(access.AllPermissions) {
+	if r.Role == identity.RoleOperator || r.Role == identity.RoleClient && r.Rights.AllowsEverywhere(access.WorkerPermissions) {
 		return ChangePermissions
 	}
 	return r.GetPermissions(path) & ChangePermissions
@@ -34,7 +34,7 @@ func (r Rights) MayDecide(path string) bool {
 // Only a client that runs the ballots of the token table also renews its spares.
 func (r Rights) MayRefresh(path string) bool {
 	return r.Role == identity.RoleOperator || r.Role == identity.RoleClient &&
-		(r.GetPermissions(path)&access.Write != 0 || r.Rights.AllowsEverywhere(access.AllPermissions))
+		(r.GetPermissions(path)&access.Write != 0 || r.Rights.AllowsEverywhere(access.WorkerPermissions))
 }
 
 // MaySubmit implements [register.Rights]. Any right to path permits the command that changes
@@ -44,11 +44,13 @@ func (r Rights) MaySubmit(path string, command *register.Command) bool {
 	switch command.Kind {
 	case register.CommandPut, register.CommandUndelete:
 		return permissions&access.Write != 0
+	case register.CommandConfigure:
+		return permissions&access.Write != 0 && (permissions&access.Delete != 0 || !command.Change.MayLowerLimit)
 	case register.CommandDelete:
 		return permissions&access.Delete != 0
 	case register.CommandRefresh:
 		return r.MayRefresh(path)
 	default:
-		return r.MayDecide(path) || permissions != 0 && *command == register.Command{Kind: register.CommandFence}
+		return r.MayDecide(path) || permissions != 0 && command.IsEmptyFence()
 	}
 }

@@ -21,7 +21,7 @@ func (n *node) serveHeartbeat(request *transport.Request) {
 			return
 		}
 		registry := &n.workers.others
-		if request.Peer.Rights.AllowsEverywhere(access.AllPermissions) {
+		if request.Peer.Rights.AllowsEverywhere(access.WorkerPermissions) {
 			registry = &n.workers.unrestricted
 		} else if request.Peer.Rights.AllowsEverywhere(access.Read) {
 			registry = &n.workers.readers

@@ -113,12 +113,12 @@ func (r *Replica) MergeBindings(
 	defer keys.mutex.Unlock()
 	return r.mergeBindings(keys, name, bindings, current, r.HasItem(name.WriteID),
 		func(record *register.Record) bool {
-			return record.Committed.State.IsCurrent(name.WriteID) || record.GetLatest().State.IsCurrent(name.WriteID)
+			return record.Committed.State.HasWrite(name.WriteID) || record.GetLatest().State.HasWrite(name.WriteID)
 		})
 }
 
 // BindSpare binds the current incarnation of a spare to slot, and reports whether that is its
-// only slot. This group must hold the write as the committed value: the bindings of any other
+// only slot. This group must hold the write by the committed state: the bindings of any other
 // write may be erased already, while members that are behind still have its items. The change
 // reaches the store with [Replica.SaveBindings].
 func (r *Replica) BindSpare(
@@ -134,8 +134,8 @@ func (r *Replica) BindSpare(
 	hasItem := r.hasOrdinaryItem(keys, name.Key, name.WriteID)
 	merged, err := r.mergeBindings(keys, name, bindings, current, hasItem,
 		func(record *register.Record) bool {
-			stripe, isHeld := r.findStripe(&record.Committed.State.Value)
-			return isHeld && stripe.WriteID == name.WriteID
+			_, isHeld := r.findStripeOfWrite(&record.Committed.State, name.WriteID)
+			return isHeld
 		})
 	return err == nil && merged[spare] == bindings[spare]
 }

@@ -17,30 +17,34 @@ const (
 	maxDepartureDelay = 32
 )
 
-// Departure is an item of the current write whose stripe, by the committed state, has left this
+// Departure is an item of a committed write whose stripe, by the committed state, has left this
 // group. The state does not prove that the copy exists, so the item stays until [Replica.FinishDeparture].
 // An obsolete item waits likewise while [Replica.MustVerifySuccessor] holds.
 type Departure struct {
 	sharing.WriteName
+	// Version is that of the write, or 0 if unknown. See [register.State.FindSuccessor].
+	Version uint64
 	// Age counts the intervals that the item has waited.
 	Age int
 }
 
 // addDeparture must be called with the range of key locked.
-func (r *Replica) addDeparture(key placement.KeyID, writeID sharing.WriteID) {
+func (r *Replica) addDeparture(key placement.KeyID, writeID sharing.WriteID, version uint64) {
 	if !r.isItemStored(writeID) {
 		r.retireWrite(key, writeID, false)
 		return
 	}
 	r.ranges[key.GetRange()].addExceptions(key, 1)
-	r.departed.addWrite(retiredWrite{key: key, writeID: writeID, retiredAt: r.GetTime()})
+	r.departed.addWrite(retiredWrite{key: key, writeID: writeID, version: version, retiredAt: r.GetTime()})
 }
 
 // TakeDepartures returns the departures that are due for an attempt, with exponential backoff.
 // The caller must pass each to [Replica.FinishDeparture].
 func (r *Replica) TakeDepartures() (departures []Departure) {
 	for _, write := range r.departed.takeWritesBefore(r.GetTime() - departureInterval) {
-		departure := Departure{WriteName: sharing.WriteName{Key: write.key, WriteID: write.writeID}, Age: write.age + 1}
+		departure := Departure{
+			WriteName: sharing.WriteName{Key: write.key, WriteID: write.writeID}, Version: write.version, Age: write.age + 1,
+		}
 		if bits.OnesCount(uint(departure.Age)) == 1 || departure.Age%maxDepartureDelay == 0 {
 			departures = append(departures, departure)
 		} else {
@@ -56,9 +60,10 @@ func (r *Replica) FinishDeparture(departure Departure, mayErase bool) {
 	if mayErase {
 		queue = &r.retired
 	}
-	queue.addWrite(
-		retiredWrite{key: departure.Key, writeID: departure.WriteID, retiredAt: r.GetTime(), age: departure.Age},
-	)
+	queue.addWrite(retiredWrite{
+		key: departure.Key, writeID: departure.WriteID, version: departure.Version,
+		retiredAt: r.GetTime(), age: departure.Age,
+	})
 }
 
 // IsItemAbsent reports whether a read proves that the node has no valid item of name. A transient

@@ -7,7 +7,7 @@ import (
 )
 
 // addExceptions adds count, which may be negative, to the exceptions of key. Those are its writes that await
-// erasure, and a committed value that names this group, other than as the primary group and holder of a
+// erasure, and each committed write that names this group, other than as the primary group and holder of a
 // stripe for which the writer used no spare.
 func (k *keyRange) addExceptions(key placement.KeyID, count int32) {
 	for range count {
@@ -29,7 +29,7 @@ func (r *Replica) countExceptions(value *register.Value) int32 {
 }
 
 // HasOrdinaryItem reports, without a disk read, that the item of writeID is stored and
-// that, if it belongs to key, [Replica.GetStripe] returns its write without WriterSpares.
+// that, if it belongs to key, [Replica.GetStripeOfWrite] returns it as committed and without WriterSpares.
 // False means unknown. Each stored item is current, undecided or retired: an undecided
 // one keeps its key active, and a retired one is an exception.
 func (r *Replica) HasOrdinaryItem(key placement.KeyID, writeID sharing.WriteID) bool {

@@ -31,10 +31,14 @@ func (r *Replica) ListFormerRanges() (indexes []placement.RangeIndex) {
 	return indexes
 }
 
-// HasFormerStripe reports whether the committed value of key names this group as a primary group,
+// HasFormerStripe reports whether a committed write of key names this group as a primary group,
 // although by the cluster map the group does not keep the key's range. Either of the two may be
 // outdated, so the result justifies a ballot and no erasure.
 func (r *Replica) HasFormerStripe(key placement.KeyID) bool {
 	record, err := r.GetRecord(key)
-	return err == nil && r.countPrimaryStripes(&record.Committed.State.Value) > 0 && !r.Map.Get().KeepsRange(r.Self.Group, key.GetRange())
+	stripeCount := 0
+	for value := range record.Committed.State.AllWrites() {
+		stripeCount += r.countPrimaryStripes(value)
+	}
+	return err == nil && stripeCount > 0 && !r.Map.Get().KeepsRange(r.Self.Group, key.GetRange())
 }

@@ -139,7 +139,7 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 		}
 		return nil
 	}
-	if isTransient(err) && !state.record.Committed.State.IsCurrent(item.WriteID) {
+	if isTransient(err) && !state.record.Committed.State.HasWrite(item.WriteID) {
 		return err // The stored item may be intact, and may have another slot.
 	}
 	if err = r.putItem(item); err == nil {
@@ -168,11 +168,14 @@ func (r *Replica) putItem(item *register.Item) (err error) {
 // belongsToOtherStripe reports whether this group has another stripe of item's write:
 // by the committed state if that has the write, and otherwise by the cluster map.
 func (r *Replica) belongsToOtherStripe(state *keyState, item *register.Item) bool {
-	switch value := &state.record.Committed.State.Value; {
-	case value.HasSecret() && value.Locations[item.Stripe].NamesGroup(r.Self.Group):
-		return false // This includes a refresh of a stripe that has yet to move.
-	case value.IsCurrent(item.WriteID):
-		return value.Locations.NamesGroup(r.Self.Group)
+	committed := &state.record.Committed.State
+	if value := committed.FindWrite(item.WriteID); value != nil {
+		return !value.Locations[item.Stripe].NamesGroup(r.Self.Group) && value.Locations.NamesGroup(r.Self.Group)
+	}
+	for value := range committed.AllWrites() {
+		if value.Locations[item.Stripe].NamesGroup(r.Self.Group) {
+			return false // The item may belong to a refresh of a stripe that has yet to move.
+		}
 	}
 	stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group)
 	return isPrimary && stripe != int(item.Stripe)
@@ -183,11 +186,13 @@ func (r *Replica) belongsToOtherStripe(state *keyState, item *register.Item) boo
 // once the write is superseded, this node would confirm a later one as the time of a fence.
 func (r *Replica) AwaitsItem(header *register.ItemHeader, sender placement.GroupID) bool {
 	record, err := r.GetRecord(header.Key)
-	value := &record.Committed.State.Value
+	value := record.Committed.State.FindWrite(header.WriteID)
+	if err != nil || value == nil {
+		return false
+	}
 	location := &value.Locations[header.Stripe]
 	_, isReceiver := location.PrimarySpares.FindReceiver(header.Key, r.Self.Group, header.Slot, func(node placement.NodeID) bool { return node == r.Self })
-	return err == nil && isReceiver && value.IsCurrent(header.WriteID) &&
-		header.Birth <= record.Committed.State.GetHighestBirth() &&
+	return isReceiver && header.Birth <= record.Committed.State.GetHighestBirth() &&
 		location.PrimaryGroup == r.Self.Group && location.IsHandedOff && location.HandoffGroup == sender
 }
 
@@ -197,10 +202,10 @@ func (r *Replica) classifyItem(state *keyState, item undecidedItem) {
 	case register.ItemUndecided:
 		state.undecided = append(state.undecided, item)
 	case register.ItemObsolete:
-		if state.record.Committed.State.IsCurrent(item.header.WriteID) {
-			r.addDeparture(state.key, item.header.WriteID)
+		if value := state.record.Committed.State.FindWrite(item.header.WriteID); value != nil {
+			r.addDeparture(state.key, value.WriteID, value.Version)
 		} else {
-			r.retirePredecessor(state, item.header.WriteID, false)
+			r.retirePredecessor(state, item.header.WriteID, 0, false)
 		}
 	case register.ItemCurrent:
 	}

@@ -17,9 +17,9 @@ import (
 // signatures and soft deletion, format 3 [register.Value.CheckedVersion], format 4
 // [register.Record.Origin], format 5 [register.Record.SourceGroup], [register.Record.Displaced]
 // with its source, the discarded votes and the negation of [register.Record.IsLegacy], format 6
-// [register.Record.Unconfirmed], and format 7 the second layout of [register.Item] and compact items.
-// A record of an earlier format is also one of format 7.
-const FormatVersion = 7
+// [register.Record.Unconfirmed], format 7 the second layout of [register.Item] and compact items, and
+// format 8 [register.History] and [register.CustomMetadata]. A record of an earlier format is also one of format 8.
+const FormatVersion = 8
 
 // metadataRecord is the record of [TableMetadata] with the zero ID.
 type metadataRecord struct {

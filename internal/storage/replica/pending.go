@@ -48,14 +48,14 @@ func (r *Replica) ListPendingWrites(limit time.Duration) (writes []PendingWrite,
 // appendPendingWrites may append a write twice. Its first entry is then that of the accepted proposal.
 func (r *Replica) appendPendingWrites(writes []PendingWrite, state *keyState, limit time.Duration) []PendingWrite {
 	appendWrite := func(writeID sharing.WriteID, stripeIndex uint8, isAccepted bool, since time.Duration) {
-		if since <= limit && !state.record.Committed.State.IsCurrent(writeID) {
+		if since <= limit && !state.record.Committed.State.HasWrite(writeID) {
 			name := sharing.WriteName{Key: state.key, WriteID: writeID}
 			isInherited := isAccepted && (state.record.IsInherited || state.renewedBallot == state.record.Accepted.Ballot)
 			writes = append(writes, PendingWrite{WriteName: name, StripeIndex: stripeIndex, IsAccepted: isAccepted, IsInherited: isInherited, Since: since})
 		}
 	}
 	if accepted := state.record.Accepted; accepted != nil {
-		if stripe, isHeld := r.findStripe(&accepted.State.Value); isHeld {
+		for stripe := range r.allStripes(&accepted.State) {
 			appendWrite(stripe.WriteID, stripe.Index, true, state.acceptedAt)
 		}
 	}
@@ -85,7 +85,7 @@ func (r *Replica) renewVote(name sharing.WriteName) {
 	var request *register.AcceptRequest
 	keys := r.lockRange(name.Key)
 	if state := keys.active[name.Key]; state != nil && state.record.IsInherited && state.record.SourceGroup == nil &&
-		state.record.Accepted.State.WriteID == name.WriteID {
+		namesWrite(&state.record.Accepted.State, name.WriteID) {
 		state.renewedBallot = state.record.Accepted.Ballot
 		request = &register.AcceptRequest{Path: state.record.Path, Proposal: *state.record.Accepted}
 	}
@@ -102,10 +102,10 @@ func (r *Replica) reportVote(name sharing.WriteName) (report register.VoteReport
 	if err != nil {
 		return report
 	}
-	switch record, clusterMap := &state.record, r.Map.Get(); name.WriteID {
-	case record.Committed.State.WriteID:
+	switch record, clusterMap := &state.record, r.Map.Get(); {
+	case namesWrite(&record.Committed.State, name.WriteID):
 		report.Proposal, report.IsCommitted = new(record.Committed), true
-	case record.GetLatest().State.WriteID:
+	case namesWrite(&record.GetLatest().State, name.WriteID):
 		if state.unsyncedCount.Load() == 0 && state.retraction.TakeVote(record) {
 			report.Proposal = record.Accepted
 			report.Voter, _ = r.getVoter(clusterMap, name.Key)
@@ -113,6 +113,16 @@ func (r *Replica) reportVote(name sharing.WriteName) (report register.VoteReport
 		}
 	}
 	return report
+}
+
+// namesWrite reports whether a version of state has writeID, or had it when it lost its items.
+func namesWrite(state *register.State, writeID sharing.WriteID) bool {
+	for value := range state.AllVersions() {
+		if value.WriteID == writeID {
+			return true
+		}
+	}
+	return false
 }
 
 // HandleItemCheck reports whether the node has an item of a write that it has just read and verified.

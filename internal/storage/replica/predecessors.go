@@ -6,18 +6,18 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-// MustVerifySuccessor reports whether the node keeps its obsolete items of key until the holders of
-// the committed value have confirmed their stripe. A node with an item of that value needs no
-// confirmation. Nor does one that is neither voter nor holder, because nobody updates its record.
-func (r *Replica) MustVerifySuccessor(key placement.KeyID, committed *register.Value) bool {
+// MustVerifySuccessor reports whether the node keeps an obsolete item of key until the holders of successor,
+// a result of [register.State.FindSuccessor], have confirmed their stripe. A node with an item of successor
+// needs no confirmation. Nor does one that is neither voter nor holder, because nobody updates its record.
+func (r *Replica) MustVerifySuccessor(key placement.KeyID, successor *register.Value) bool {
 	_, isPrimary := r.Map.FindStripe(key, r.Self.Group)
-	return committed.HasSecret() && !r.HasItem(committed.WriteID) && (isPrimary || committed.Locations.NamesGroup(r.Self.Group))
+	return successor != nil && !r.HasItem(successor.WriteID) && (isPrimary || successor.Locations.NamesGroup(r.Self.Group))
 }
 
-// retirePredecessor ends a write that the committed value of the locked state has replaced.
-func (r *Replica) retirePredecessor(state *keyState, writeID sharing.WriteID, isOverwritten bool) {
-	if r.MustVerifySuccessor(state.key, &state.record.Committed.State.Value) {
-		r.addDeparture(state.key, writeID)
+// retirePredecessor ends a write that the committed state of the locked key lacks. version is 0 if unknown.
+func (r *Replica) retirePredecessor(state *keyState, writeID sharing.WriteID, version uint64, isOverwritten bool) {
+	if r.MustVerifySuccessor(state.key, state.record.Committed.State.FindSuccessor(version)) {
+		r.addDeparture(state.key, writeID, version)
 	} else {
 		r.retireWrite(state.key, writeID, isOverwritten)
 	}

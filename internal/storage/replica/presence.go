@@ -20,8 +20,10 @@ func getPresence(record *register.Record) pathindex.Presence {
 	}
 }
 
+// mayBeSoftDeleted includes a path whose latest version is erased, and that retains an earlier one.
 func mayBeSoftDeleted(record *register.Record) bool {
-	return record.Committed.State.IsSoftDeleted() || record.GetLatest().State.IsSoftDeleted() || record.IsAbstaining()
+	isHidden := func(state *register.State) bool { return !state.IsReadable() && state.HasWrites() }
+	return isHidden(&record.Committed.State) || isHidden(&record.GetLatest().State) || record.IsAbstaining()
 }
 
 // reportPresence must be called with the key's range locked, after the store has

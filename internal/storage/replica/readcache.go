@@ -163,7 +163,7 @@ func (r *Replica) invalidateRead(key placement.KeyID) {
 
 // cacheRead adds read, unless the range of key has changed since it had changeCount.
 func (r *Replica) cacheRead(key placement.KeyID, changeCount uint64, read *settledRead) {
-	if len(read.share.Data) > maxCachedShareSize {
+	if len(read.share.Data)+len(read.record.Committed.State.CustomMetadata) > maxCachedShareSize {
 		return
 	}
 	codec.UseEncoding(read, func(content []byte) {

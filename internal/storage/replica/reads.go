@@ -49,6 +49,8 @@ type readState struct {
 	settled    settledRead
 	item       register.Item
 	shares     [1]register.Share
+	// guard is the result of [Replica.getHistoryGuard].
+	guard *register.State
 	// isCacheable is true while reply may enter the read cache, if its range still has changeCount.
 	isCacheable bool
 	changeCount uint64
@@ -100,8 +102,12 @@ func (r *Replica) readItems(request *register.ReadRequest, memory *readMemory, i
 			return err
 		}
 		if err != nil || item.Key != request.Key {
-			reply.LacksItem = reply.LacksItem || isHome && r.holdsStripe(reply, writeID)
+			reply.LacksItem = reply.LacksItem || isHome && r.holdsStripe(request, reply, writeID)
 			memory.isCacheable = memory.isCacheable && errors.Is(err, store.ErrNotFound)
+			clear(item.Data)
+			continue
+		}
+		if memory.guard != nil && r.isReplaced(memory.guard, &item.ItemHeader) {
 			clear(item.Data)
 			continue
 		}
@@ -128,13 +134,14 @@ func (s *readState) addShare(share register.Share) {
 }
 
 // holdsStripe reports whether this group holds a stripe of writeID by the values in reply.
-func (r *Replica) holdsStripe(reply *register.ReadReply, writeID sharing.WriteID) bool {
-	value := &reply.Committed
-	if value.WriteID != writeID && reply.Accepted != nil {
-		value = &reply.Accepted.State.Value
+func (r *Replica) holdsStripe(request *register.ReadRequest, reply *register.ReadReply, writeID sharing.WriteID) bool {
+	for _, value := range reply.SelectValues(request) {
+		if value != nil && value.WriteID == writeID {
+			_, isHeld := r.findStripe(value)
+			return isHeld
+		}
 	}
-	stripe, isHeld := r.findStripe(value)
-	return isHeld && stripe.WriteID == writeID
+	return false
 }
 
 // readRecord sets memory.reply from the record. isComplete is true if the read cache has supplied the
@@ -142,7 +149,8 @@ func (r *Replica) holdsStripe(reply *register.ReadReply, writeID sharing.WriteID
 func (r *Replica) readRecord(
 	request *register.ReadRequest, memory *readMemory, isCachedOnly bool,
 ) (isComplete bool, err error) {
-	isPlain := request.Degraded == nil && request.WriteID == sharing.WriteID{}
+	isPlain := request.Degraded == nil && request.WriteID == sharing.WriteID{} &&
+		request.ReadSelection == register.ReadSelection{}
 	keys := r.lockRange(request.Key)
 	defer keys.mutex.Unlock()
 	if !r.IsReady() {
@@ -160,6 +168,7 @@ func (r *Replica) readRecord(
 		}
 		memory.isCacheable = isPlain && record.IsSettled() && record.Committed.Ballot != register.Ballot{}
 		memory.changeCount = keys.changeCount
+		memory.guard = r.getHistoryGuard(request, keys.active[request.Key], record)
 	}
 	var voter register.Voter
 	reply, clusterMap := &memory.reply, r.Map.Get()

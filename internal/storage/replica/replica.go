@@ -67,8 +67,8 @@ type Options struct {
 	GetTime func() time.Duration
 	// GetWallTime, if set, lets [Replica.Sweep] report expired soft deletions.
 	GetWallTime func() register.Timestamp
-	// OnCommit reports a newly learned value whose stripe this group holds.
-	// isNotice is false if the value came from a peer's records, or if its item
+	// OnCommit reports each new or changed write whose stripe this group holds.
+	// isNotice is false if the write came from a peer's records, or if its item
 	// arrived after it.
 	OnCommit func(key placement.KeyID, stripe Stripe, isNotice bool)
 	// OnStripeChange, if set, reports a change of a key's committed value or bindings.
@@ -141,13 +141,15 @@ type keyState struct {
 	renewedBallot register.Ballot
 	// undecided holds the stored items whose write may still commit.
 	undecided []undecidedItem
+	// formerWrites is in order of time.
+	formerWrites []formerWrite
 	// unsyncedCount counts the accepts that are not durable yet.
 	unsyncedCount atomic.Int32
 	changedAt     time.Duration
 	// floorChangedAt is when the highest ballot last changed or was accepted. Lower ballots, which the
 	// other voters can choose without this one, must not postpone its resolution.
 	floorChangedAt time.Duration
-	// acceptedAt is when the write of the latest proposal last changed, or 0 if that was in an earlier life.
+	// acceptedAt is when the latest proposal last gained a write, or 0 if that was in an earlier life.
 	acceptedAt time.Duration
 	// reservation orders the prepares of competing proposers.
 	reservation register.Reservation
@@ -261,7 +263,7 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 		r.invalidateRead(state.key)
 	}
 	r.reportPresence(record.Path, &state.record, record)
-	if record.Accepted != nil && record.Accepted.State.WriteID != state.record.GetLatest().State.WriteID {
+	if record.Accepted != nil && addsWrite(&record.Accepted.State, &state.record.GetLatest().State) {
 		state.acceptedAt = r.GetTime()
 	}
 	if record.GetFloor() != state.record.GetFloor() || record.HasUnresolvedPromise() != state.record.HasUnresolvedPromise() {
@@ -271,13 +273,9 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	state.record = *record
 	if previous.Ballot != record.Committed.Ballot {
 		keys.replaceBallot(state.key, previous.Ballot, record.Committed.Ballot)
-		keys.countHolders(&previous.State.Value, -1)
-		keys.countHolders(&record.Committed.State.Value, 1)
-		keys.primaryCount += r.countPrimaryStripes(&record.Committed.State.Value) - r.countPrimaryStripes(&previous.State.Value)
-		r.summarizeCommit(keys, state.key, &previous.State.Value, &record.Committed.State.Value)
-		keys.addExceptions(state.key, r.countExceptions(&record.Committed.State.Value)-r.countExceptions(&previous.State.Value))
-		r.scheduleExpiry(keys, state.key, &record.Committed.State.Value)
-		r.retireItems(state, &previous.State.Value)
+		r.indexChangedWrites(keys, state.key, &previous.State, &record.Committed.State)
+		r.scheduleExpiry(keys, state.key, &previous.State, &record.Committed.State)
+		r.retireItems(state, &previous.State)
 		r.reportStripeChange(state.key)
 	}
 	// Catch-up merges millions of settled records, which must not stay in memory.

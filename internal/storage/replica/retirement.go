@@ -16,15 +16,21 @@ import (
 const retirementDelay = 2 * time.Second
 
 // retireItems applies the newly committed state of a key to its items.
-func (r *Replica) retireItems(state *keyState, previous *register.Value) {
-	current := &state.record.Committed.State.Value
-	hasLeft := previous.Locations.NamesGroup(r.Self.Group) && !current.Locations.NamesGroup(r.Self.Group)
-	if previous.HasSecret() && !current.IsCurrent(previous.WriteID) {
-		// A refresh answers the deaths of holders, and a destroy asks for erasure. A put does neither.
-		isOverwritten := current.HasSecret() && current.Version == previous.Version+1 && current.RefreshedAt == 0
-		r.retirePredecessor(state, previous.WriteID, isOverwritten)
-	} else if previous.HasSecret() && hasLeft {
-		r.addDeparture(state.key, previous.WriteID)
+func (r *Replica) retireItems(state *keyState, previous *register.State) {
+	current := &state.record.Committed.State
+	if previous.HasSecret() && current.HasSecret() && previous.WriteID != current.WriteID {
+		state.addFormerWrite(previous.WriteID, r.GetTime())
+	}
+	// A refresh answers the deaths of holders, and a destroy asks for erasure. A put does neither.
+	isPut := current.HasSecret() && current.Version == previous.Version+1 && current.RefreshedAt == 0 &&
+		current.DestroyedVersion == previous.DestroyedVersion
+	for value := range previous.AllWrites() {
+		switch kept := current.FindWrite(value.WriteID); {
+		case kept == nil:
+			r.retirePredecessor(state, value.WriteID, value.Version, isPut && current.FindVersion(value.Version) == nil)
+		case value.Locations.NamesGroup(r.Self.Group) && !kept.Locations.NamesGroup(r.Self.Group):
+			r.addDeparture(state.key, value.WriteID, value.Version)
+		}
 	}
 	undecided := state.undecided
 	state.undecided = undecided[:0]
@@ -49,9 +55,10 @@ type retiredWrite struct {
 	key       placement.KeyID
 	writeID   sharing.WriteID
 	retiredAt time.Duration
-	// age is that of a [Departure].
-	age int
-	// isOverwritten is true if a put replaced the write, whose bytes may then stay for longer.
+	// version and age are those of a [Departure].
+	version uint64
+	age     int
+	// isOverwritten is true if a put evicted the write, whose bytes may then stay for longer.
 	isOverwritten bool
 }
 

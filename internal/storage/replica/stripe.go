@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-// Stripe describes the stripe of a key's current value that this group holds.
+// Stripe describes the stripe of one write that this group holds.
 type Stripe struct {
 	Index   uint8
 	WriteID sharing.WriteID
@@ -17,6 +20,8 @@ type Stripe struct {
 	PrimaryGroup placement.GroupID
 	// PrimarySpares holds the slots that the spares of PrimaryGroup may be sent.
 	PrimarySpares register.SpareSlots
+	// IsReplaced is true if the write is a retained version, and not the latest.
+	IsReplaced bool
 }
 
 func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
@@ -34,7 +39,35 @@ func (r *Replica) findStripe(value *register.Value) (Stripe, bool) {
 	return Stripe{}, false
 }
 
-// GetStripe returns the stripe of key's committed value that this group holds.
+// findStripeOfWrite returns the stripe that this group holds of writeID by state.
+func (r *Replica) findStripeOfWrite(state *register.State, writeID sharing.WriteID) (stripe Stripe, isHeld bool) {
+	if value := state.FindWrite(writeID); value != nil {
+		if stripe, isHeld = r.findStripe(value); isHeld {
+			stripe.IsReplaced = value != &state.Value
+		}
+	}
+	return stripe, isHeld
+}
+
+// allStripes iterates over the stripes that this group holds by state, from the latest version.
+func (r *Replica) allStripes(state *register.State) iter.Seq[Stripe] {
+	return func(yield func(Stripe) bool) {
+		for value := range state.AllWrites() {
+			stripe, isHeld := r.findStripe(value)
+			if stripe.IsReplaced = value != &state.Value; isHeld && !yield(stripe) {
+				return
+			}
+		}
+	}
+}
+
+// ListStripes returns the stripe of each committed write of key that this group holds, from the latest version.
+func (r *Replica) ListStripes(key placement.KeyID) []Stripe {
+	record, _ := r.GetRecord(key) // An unreadable record has stopped the replica.
+	return slices.Collect(r.allStripes(&record.Committed.State))
+}
+
+// GetStripe returns the stripe of the latest committed version of key that this group holds.
 func (r *Replica) GetStripe(key placement.KeyID) (stripe Stripe, isHeld bool) {
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
@@ -49,7 +82,7 @@ func (r *Replica) GetStripe(key placement.KeyID) (stripe Stripe, isHeld bool) {
 func (r *Replica) GetStripeOfWrite(name sharing.WriteName) (stripe Stripe, isCommitted bool) {
 	record, err := r.GetRecord(name.Key)
 	for index, proposal := range []*register.Proposal{&record.Committed, record.GetLatest()} {
-		if stripe, isHeld := r.findStripe(&proposal.State.Value); err == nil && isHeld && stripe.WriteID == name.WriteID {
+		if stripe, isHeld := r.findStripeOfWrite(&proposal.State, name.WriteID); err == nil && isHeld {
 			return stripe, index == 0
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
@@ -15,14 +14,14 @@ const SectionsPerRange = BucketsPerRange * SectionsPerBucket
 
 // SectionSummary tells repair, without a disk read, whether a section may need work.
 //
-// A key is irregular on a member if the member is a home without its item or a spare
+// A write is irregular on a member if the member is a home without its item or a spare
 // with one, or if the stripe is handed off. The stripes of a section need no work if
-// no member has an irregular key and all have the same bindings.
+// no member has an irregular write and all have the same bindings.
 //
 // A scan or scrub that removes a damaged record does not know its key and cannot update
 // the summary. It requests an inspection of all keys instead.
 type SectionSummary struct {
-	// Irregular is the XOR of a hash of each irregular key, and Bindings that of each
+	// Irregular is the XOR of a hash of each irregular write, and Bindings that of each
 	// record of bindings.
 	Irregular, Bindings uint32
 }
@@ -67,8 +66,9 @@ func (k *keyRange) getSummary(key placement.KeyID) *SectionSummary {
 	return &k.summary[GetSectionInRange(key)]
 }
 
-func (k *keyRange) toggleIrregular(key placement.KeyID) {
-	k.getSummary(key).Irregular ^= binary.BigEndian.Uint32(key[len(key)-4:]) | 1
+// toggleIrregular hashes the whole name, so that the writes of one key do not cancel.
+func (k *keyRange) toggleIrregular(key placement.KeyID, writeID sharing.WriteID) {
+	k.getSummary(key).Irregular ^= uint32(hashWriteID(binary.BigEndian.Uint64(key[len(key)-8:]), writeID)>>32) | 1
 }
 
 func (k *keyRange) toggleBindings(key placement.KeyID, bindingsHash uint32) {
@@ -82,17 +82,23 @@ func hashBindings(writeID sharing.WriteID, bindings Bindings) uint32 {
 	if bindings == (Bindings{}) {
 		return 0
 	}
-	// The summaries only select what to inspect, so the hash need not resist collisions that a member chooses.
-	const multiplier = 0x9e3779b97f4a7c15
-	mix := func(state, input uint64) uint64 {
-		high, low := bits.Mul64(state^input, multiplier)
-		return high ^ low
-	}
-	state := mix(mix(multiplier, binary.BigEndian.Uint64(writeID[:])), binary.BigEndian.Uint64(writeID[8:]))
+	state := hashWriteID(hashMultiplier, writeID)
 	for _, binding := range bindings {
-		state = mix(state, uint64(binding.Incarnation)<<placement.SlotsPerStripe|uint64(binding.Slots))
+		state = mixHash(state, uint64(binding.Incarnation)<<placement.SlotsPerStripe|uint64(binding.Slots))
 	}
 	return uint32(state>>32) | 1
+}
+
+const hashMultiplier = 0x9e3779b97f4a7c15
+
+// mixHash need not resist collisions that a member chooses, because the summaries only select what to inspect.
+func mixHash(state, input uint64) uint64 {
+	high, low := bits.Mul64(state^input, hashMultiplier)
+	return high ^ low
+}
+
+func hashWriteID(state uint64, writeID sharing.WriteID) uint64 {
+	return mixHash(mixHash(state, binary.BigEndian.Uint64(writeID[:])), binary.BigEndian.Uint64(writeID[8:]))
 }
 
 func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe, hasItem bool) bool {
@@ -100,30 +106,30 @@ func (r *Replica) isIrregular(key placement.KeyID, stripe *Stripe, hasItem bool)
 	return stripe.IsHandoff || isHome != hasItem
 }
 
-// The caller of the next two functions has locked the range of key.
+// The caller of the next three functions has locked the range of key.
 
-// summarizeCommit replaces previous with current in the summary.
-func (r *Replica) summarizeCommit(keys *keyRange, key placement.KeyID, previous, current *register.Value) {
-	stripe, isHeld := r.findStripe(previous)
-	wasIrregular := isHeld && keys.summary != nil && keys.getSummary(key).Irregular != 0 && r.isIrregular(key, &stripe, r.isItemStored(stripe.WriteID))
-	if isHeld {
-		keys.removeVacancy(sharing.WriteName{Key: key, WriteID: stripe.WriteID})
+func (r *Replica) addToSummary(keys *keyRange, key placement.KeyID, stripe *Stripe, hasItem bool) {
+	if !hasItem {
+		keys.addVacancy(key, stripe)
 	}
-	stripe, isHeld = r.findStripe(current)
-	hasItem := isHeld && r.isItemStored(stripe.WriteID)
-	if isHeld && !hasItem {
-		keys.addVacancy(key, &stripe)
+	if r.isIrregular(key, stripe, hasItem) {
+		keys.toggleIrregular(key, stripe.WriteID)
 	}
-	if wasIrregular != (isHeld && r.isIrregular(key, &stripe, hasItem)) {
-		keys.toggleIrregular(key)
+}
+
+func (r *Replica) removeFromSummary(keys *keyRange, key placement.KeyID, stripe *Stripe) {
+	keys.removeVacancy(sharing.WriteName{Key: key, WriteID: stripe.WriteID})
+	if keys.summary != nil && keys.getSummary(key).Irregular != 0 &&
+		r.isIrregular(key, stripe, r.isItemStored(stripe.WriteID)) {
+		keys.toggleIrregular(key, stripe.WriteID)
 	}
 }
 
 // summarizeItemChange records that the item of writeID was added or removed.
 func (r *Replica) summarizeItemChange(state *keyState, writeID sharing.WriteID) {
-	if stripe, isHeld := r.findStripe(&state.record.Committed.State.Value); isHeld && stripe.WriteID == writeID && !stripe.IsHandoff {
+	if stripe, isHeld := r.findStripeOfWrite(&state.record.Committed.State, writeID); isHeld && !stripe.IsHandoff {
 		keys := &r.ranges[state.key.GetRange()]
-		if keys.toggleIrregular(state.key); r.isItemStored(writeID) {
+		if keys.toggleIrregular(state.key, writeID); r.isItemStored(writeID) {
 			keys.removeVacancy(sharing.WriteName{Key: state.key, WriteID: writeID})
 		} else {
 			keys.addVacancy(state.key, &stripe)

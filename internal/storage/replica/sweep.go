@@ -28,7 +28,7 @@ const (
 )
 
 // Resolution asks for a ballot that settles a key whose writer seems dead, or that ends an
-// expired soft deletion.
+// expired version.
 type Resolution struct {
 	Path    string
 	Command register.Command
@@ -55,7 +55,7 @@ func (r *Replica) Sweep(limit int) (resolutions []Resolution, overdueCount int) 
 			}
 		}
 		keys.shrinkActiveMap()
-		if len(keys.active) == 0 && len(keys.expiries.dueAt) == 0 {
+		if len(keys.active) == 0 && keys.expiries.isEmpty() {
 			r.needsSweep[index].Store(false)
 		}
 		// Map order is random; a seeded simulation needs a fixed one.
@@ -92,7 +92,7 @@ func (r *Replica) CountEarlierItems(mapVersion uint64) (itemCount int) {
 		keys.mutex.Lock()
 		for _, state := range keys.active {
 			for _, item := range state.undecided {
-				if item.mapVersion < mapVersion && !state.record.Committed.State.IsCurrent(item.header.WriteID) {
+				if item.mapVersion < mapVersion && !state.record.Committed.State.HasWrite(item.header.WriteID) {
 					itemCount++
 				}
 			}
@@ -113,7 +113,7 @@ func (r *Replica) HasUndecidedItem(key placement.KeyID, minAge time.Duration) bo
 	defer keys.mutex.Unlock()
 	state := keys.active[key]
 	return state != nil && slices.ContainsFunc(state.undecided, func(item undecidedItem) bool {
-		return r.mayHaveAge(&item, minAge) && !state.record.Committed.State.IsCurrent(item.header.WriteID)
+		return r.mayHaveAge(&item, minAge) && !state.record.Committed.State.HasWrite(item.header.WriteID)
 	})
 }
 
@@ -134,7 +134,7 @@ func (r *Replica) HasUndecidedWrite(limit register.Timestamp, minAge time.Durati
 				continue
 			}
 			for _, item := range state.undecided {
-				isFound = isFound || item.header.Birth < limit && r.mayHaveAge(&item, minAge) && !state.record.Committed.State.IsCurrent(item.header.WriteID)
+				isFound = isFound || item.header.Birth < limit && r.mayHaveAge(&item, minAge) && !state.record.Committed.State.HasWrite(item.header.WriteID)
 			}
 		}
 		keys.mutex.Unlock()

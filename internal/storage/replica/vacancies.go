@@ -9,12 +9,12 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
 
-// A write is vacant if it is the committed one, this group holds its stripe as the primary group without
+// A write is vacant if it is committed, this group holds its stripe as the primary group without
 // WriterSpares, and this member has no item of it. Knowing that saves a spare the record read for each
 // claim, and a target that for each item. keyRange.vacancies may lack a write whose item was lost, and it
-// never has a write that is not the committed one.
+// never has a write that is not committed.
 
-// addVacancy records that this member has no item of stripe, the committed one of key.
+// addVacancy records that this member has no item of stripe, which is committed for key.
 func (k *keyRange) addVacancy(key placement.KeyID, stripe *Stripe) {
 	name := sharing.WriteName{Key: key, WriteID: stripe.WriteID}
 	if !stripe.IsHandoff && stripe.WriterSpares == (register.SpareSlots{}) && !k.isVacant(name) {
@@ -38,7 +38,7 @@ func (k *keyRange) isVacant(name sharing.WriteName) bool {
 	return isVacant
 }
 
-// FindVacancy reports, without a disk read, that [Replica.GetStripe] returns stripe of the write of name,
+// FindVacancy reports, without a disk read, that [Replica.GetStripeOfWrite] returns stripe as committed,
 // without a handoff or WriterSpares. False means unknown, as it is if this member has an item.
 func (r *Replica) FindVacancy(name sharing.WriteName) (stripe uint8, isVacant bool) {
 	keys := r.lockRange(name.Key)
@@ -66,7 +66,7 @@ func (r *Replica) fillVacancy(item *register.Item) (isHandled bool, err error) {
 		return false, nil
 	}
 	if err = r.putItem(item); err == nil {
-		keys.toggleIrregular(item.Key)
+		keys.toggleIrregular(item.Key, item.WriteID)
 		keys.removeVacancy(name)
 	}
 	return true, err

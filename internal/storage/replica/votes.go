@@ -100,7 +100,7 @@ func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*regist
 			return false, err
 		}
 		// A store that arrives after its commit may have missed the owner's inspection.
-		if stripe, isHeld := r.findStripe(&record.Committed.State.Value); isHeld && stripe.WriteID == request.Item.WriteID {
+		if stripe, isHeld := r.findStripeOfWrite(&record.Committed.State, request.Item.WriteID); isHeld {
 			r.OnCommit(state.key, stripe, false)
 		}
 		return false, nil
@@ -174,15 +174,18 @@ func (r *Replica) updateRecord(path string, isNotice bool, update func(*register
 	}
 	scratch := acquireScratch()
 	defer releaseScratch(scratch)
-	record, previous := scratch.copyRecord(&state.record, path), state.record.Committed.State.Value
+	record, previous := scratch.copyRecord(&state.record, path), state.record.Committed.State
 	if !update(record) {
 		return nil
 	}
 	if err := r.saveRecord(keys, state, record); err != nil {
 		return err
 	}
-	if value := &record.Committed.State.Value; *value != previous && (isNotice || r.IsReady()) {
-		if stripe, isHeld := r.findStripe(value); isHeld {
+	if !isNotice && !r.IsReady() {
+		return nil
+	}
+	for value := range allChangedWrites(&record.Committed.State, &previous) {
+		if stripe, isHeld := r.findStripeOfWrite(&record.Committed.State, value.WriteID); isHeld {
 			r.OnCommit(key, stripe, isNotice)
 		}
 	}

@@ -159,7 +159,7 @@ func TestClientOperationsFollowTheCertificate(t *testing.T) {
 			denied access.Permission
 		}{
 			{reader, "app/a", access.Write | access.Delete}, {writer, "app/a", access.Read | access.Delete}, {deleter, "app/a", access.Read | access.Write},
-			{reader, "apple", access.AllPermissions}, {operator, "app/a", access.AllPermissions}, {c.client, "sys/record", access.Write | access.Delete},
+			{reader, "apple", access.WorkerPermissions}, {operator, "app/a", access.WorkerPermissions}, {c.client, "sys/record", access.Write | access.Delete},
 		} {
 			for permission, operation := range map[access.Permission]func() error{
 				access.Read:   func() error { _, err := test.vault.Get(t.Context(), test.path); return err },

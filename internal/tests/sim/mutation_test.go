@@ -47,7 +47,10 @@ var mutations = []struct {
 	{"rollback: count a restarted group as current", []replacement{{"redundancy/catchup/evidence.go", " && status.IsReady", ""}}, errStaleQuorum},
 	{"reuse a spare", []replacement{{"core/register/dispersal.go", "attempt.spares[spare] == 0 &&", "attempt.spares[spare].Count() < 2 &&"}}, errSecondSlot},
 	{"reuse a handoff site", []replacement{{"core/register/dispersal.go", "d.findAttempt(group) == nil &&", "exhausted.group != group &&"}}, errSecondStripe},
-	{"refresh a superseded write", []replacement{{"core/register/command.go", "!s.IsCurrent(command.PreviousWriteID)", "!s.HasSecret()"}}, errDivergentState},
+	{"refresh a superseded write", []replacement{
+		{"core/register/command.go", "!s.HasWrite(command.PreviousWriteID)", "!s.HasSecret()"},
+		{"core/register/history.go", "if value.WriteID == writeID {\n\t\t\tupdate", "if true {\n\t\t\tupdate"},
+	}, errDivergentState},
 	{"commit a refresh without all items", []replacement{{"redundancy/refresh/dealer.go", "_, err = d.sendDeltas(", "_, _ = d.sendDeltas("}}, errNotDurable},
 	{"map change: vote before inheriting", []replacement{{"storage/replica/role.go", "> r.inheritedVersion.Load()\n", "> 1<<60\n"}}, errStaleQuorum},
 	{"map change: inherit from donors with the old map", []replacement{
@@ -61,11 +64,11 @@ var mutations = []struct {
 		{"redundancy/catchup/inherit.go", "voters[stripe] = donors[group].merged", "if voters[stripe] = donors[group].merged; clusterMap.IsRemoved(group) { voters[stripe] = placement.AllMembers }"},
 	}, errStaleQuorum},
 	{"soft delete: erase the items", []replacement{
-		{"storage/replica/retirement.go", "!current.IsCurrent(previous.WriteID)", "!current.IsReadable() || !current.IsCurrent(previous.WriteID)"},
+		{"storage/replica/retirement.go", "case kept == nil:", "case kept == nil || !kept.IsReadable():"},
 	}, errErasedCurrent},
 	{"soft delete: never expire", []replacement{{"core/register/deletion.go", "if count < minClockCount {", "if count < 1<<30 {"}}, errNotConverged},
 	{"soft delete: ignore an undelete", []replacement{
-		{"core/register/command.go", "s.DeletedAt, s.Deletion, s.RetainedUntil = 0, DeletionErased, 0", ""},
+		{"core/register/command.go", "s.applyUndelete(command)", ""},
 	}, errNotLinearizable},
 	{"liar: believe one commit in a read", []replacement{
 		{"core/register/evidence.go", "isWitnessed(c.committers)", "c.committers != (placement.VoterSet{})"},

@@ -1,0 +1,207 @@
+package register
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
+)
+
+// minStableTime, in microseconds, is the time for which a version must have been the latest to survive a
+// series of puts, such as those of a retry loop.
+const minStableTime Timestamp = 60_000_000
+
+// RetainedVersion is a version that a put has replaced. Its CheckedVersion and CustomMetadata are zero.
+type RetainedVersion struct {
+	Value
+	// ExpiresAt is the time from which a [CommandExpire] removes the version.
+	ExpiresAt Timestamp
+	// IsStable is true if the version was the latest for over minStableTime.
+	IsStable bool
+}
+
+// Code implements [codec.Message].
+func (v *RetainedVersion) Code(c *codec.Codec) {
+	v.codeWithFlag(c, &v.IsStable)
+	codec.Uint(c, &v.ExpiresAt)
+}
+
+// History is the part of a register's state that a plain read does not return. Copies share Retained,
+// which is never modified in place.
+type History struct {
+	// Retained is in descending order of version.
+	Retained []RetainedVersion
+	// LatestSince is the voters' time of the last put, or 0 if that retained nothing.
+	LatestSince Timestamp
+	// DestroyedVersion is the highest version that a destroy or a purge has named. It never falls.
+	DestroyedVersion uint64
+	Settings         Settings
+}
+
+// Code implements [codec.Message].
+func (h *History) Code(c *codec.Codec) {
+	hasDestroyedVersion, hasSettings := h.DestroyedVersion != 0, h.Settings != Settings{}
+	c.Flags(&hasDestroyedVersion, &hasSettings)
+	codec.List(c, &h.Retained, (*RetainedVersion).Code)
+	c.Require(len(h.Retained) <= MaxVersionCount)
+	codec.Uint(c, &h.LatestSince)
+	if hasDestroyedVersion {
+		codec.Uint(c, &h.DestroyedVersion)
+	}
+	if hasSettings {
+		h.Settings.Code(c)
+	}
+}
+
+func (h *History) isEqual(other *History) bool {
+	return h.hasEqualScalars(other) && slices.Equal(h.Retained, other.Retained)
+}
+
+// isLogicallyEqual reports whether h and other differ at most by refreshes and changes of locations.
+func (h *History) isLogicallyEqual(other *History) bool {
+	return h.hasEqualScalars(other) && slices.EqualFunc(h.Retained, other.Retained, func(a, b RetainedVersion) bool {
+		return a.IsLogicallyEqual(&b.Value) && a.ExpiresAt == b.ExpiresAt
+	})
+}
+
+func (h *History) hasEqualScalars(other *History) bool {
+	return h.LatestSince == other.LatestSince && h.DestroyedVersion == other.DestroyedVersion &&
+		h.Settings == other.Settings
+}
+
+// selectVersion returns version among latest and history, which may be nil. Version 0 selects latest. The
+// result is nil if the version is absent.
+func selectVersion(latest *Value, history *History, version uint64) *Value {
+	if version == 0 || version == latest.Version {
+		return latest
+	}
+	for index := 0; history != nil && index < len(history.Retained); index++ {
+		if value := &history.Retained[index].Value; value.Version == version {
+			return value
+		}
+	}
+	return nil
+}
+
+// AllVersions iterates over the versions of s, from the latest. The caller must not modify them.
+func (s *State) AllVersions() iter.Seq[*Value] {
+	return func(yield func(*Value) bool) {
+		isActive := s.Version == 0 || yield(&s.Value)
+		for index := 0; isActive && index < len(s.Retained); index++ {
+			isActive = yield(&s.Retained[index].Value)
+		}
+	}
+}
+
+// AllWrites iterates over the versions of s whose items must be kept, from the latest.
+func (s *State) AllWrites() iter.Seq[*Value] {
+	return func(yield func(*Value) bool) {
+		for value := range s.AllVersions() {
+			if value.HasSecret() && !yield(value) {
+				return
+			}
+		}
+	}
+}
+
+// FindWrite returns the version whose secret writeID holds, or nil.
+func (s *State) FindWrite(writeID sharing.WriteID) *Value {
+	for value := range s.AllWrites() {
+		if value.WriteID == writeID {
+			return value
+		}
+	}
+	return nil
+}
+
+// HasWrite reports whether writeID holds the secret of a version of s.
+func (s *State) HasWrite(writeID sharing.WriteID) bool { return s.FindWrite(writeID) != nil }
+
+// HasWrites reports whether any version of s has items.
+func (s *State) HasWrites() bool {
+	for range s.AllWrites() {
+		return true
+	}
+	return false
+}
+
+// FindVersion returns nil if version was evicted, has expired or was never written.
+func (s *State) FindVersion(version uint64) *Value {
+	if version == 0 {
+		return nil
+	}
+	return selectVersion(&s.Value, &s.History, version)
+}
+
+// FindSuccessor returns the write that must be verified before an obsolete item of version is erased, or
+// nil. That is the refresh of the version, or the latest if s lacks the version or version is 0.
+func (s *State) FindSuccessor(version uint64) *Value {
+	if successor := cmp.Or(s.FindVersion(version), &s.Value); successor.HasSecret() {
+		return successor
+	}
+	return nil
+}
+
+// updateVersions calls update with each version of s, and leaves the copies of s unchanged.
+func (s *State) updateVersions(update func(*Value)) {
+	s.Retained = slices.Clone(s.Retained)
+	for value := range s.AllVersions() {
+		update(value)
+	}
+}
+
+// updateWrite is updateVersions for the version that has or last had writeID.
+func (s *State) updateWrite(writeID sharing.WriteID, update func(*Value)) {
+	s.updateVersions(func(value *Value) {
+		if value.WriteID == writeID {
+			update(value)
+		}
+	})
+}
+
+// applyPut adds the next version. Unless the limit is 1, it keeps the versions within the limit, and the
+// newest stable one that has items.
+func (s *State) applyPut(command *Command) {
+	previous := s.Value
+	s.Value = Value{
+		Version: max(s.Version+1, command.ImportedVersion), WriteID: command.WriteID,
+		CreatedAt: cmp.Or(command.ImportedAt, command.IssuedAt), Locations: command.Locations,
+		CheckedVersion: s.CheckedVersion, CustomMetadata: s.CustomMetadata,
+	}
+	if command.HasCondition {
+		s.CheckedVersion = s.Version
+	}
+	limit := uint64(s.Settings.GetVersionLimit(command.Policy))
+	if limit == 1 {
+		s.Retained, s.LatestSince = nil, 0
+		return
+	}
+	now := cmp.Or(command.voterTime, command.IssuedAt)
+	candidates := make([]RetainedVersion, 0, len(s.Retained)+1)
+	if previous.Version != 0 && previous.Deletion != DeletionPurged {
+		previous.CheckedVersion, previous.CustomMetadata = 0, ""
+		candidates = append(candidates, RetainedVersion{
+			Value: previous, ExpiresAt: now + cmp.Or(command.Policy.Retention, DefaultRetention),
+			IsStable: now > cmp.Or(s.LatestSince, previous.CreatedAt)+minStableTime,
+		})
+	}
+	candidates, s.LatestSince = append(candidates, s.Retained...), now
+	stableIndex := slices.IndexFunc(candidates, func(v RetainedVersion) bool { return v.IsStable && v.HasSecret() })
+	kept := candidates[:0]
+	for index, candidate := range candidates {
+		// The length matters only for a state with repeated versions, which no honest client proposes.
+		if (s.Version-candidate.Version < limit || index == stableIndex) && len(kept) < MaxVersionCount {
+			kept = append(kept, candidate)
+		}
+	}
+	s.setRetained(kept)
+}
+
+// setRetained stores nil for no versions, as a decoding does.
+func (h *History) setRetained(versions []RetainedVersion) {
+	if h.Retained = versions; len(versions) == 0 {
+		h.Retained = nil
+	}
+}
