@@ -16,6 +16,8 @@ const minStableTime Timestamp = 60_000_000
 // RetainedVersion is a version that a put has replaced. Its CheckedVersion and CustomMetadata are zero.
 type RetainedVersion struct {
 	Value
+	// ReplacedAt is the CreatedAt of the version that followed.
+	ReplacedAt Timestamp
 	// ExpiresAt is the time from which a [CommandExpire] removes the version.
 	ExpiresAt Timestamp
 	// IsStable is true if the version was the latest for over minStableTime.
@@ -25,6 +27,7 @@ type RetainedVersion struct {
 // Code implements [codec.Message].
 func (v *RetainedVersion) Code(c *codec.Codec) {
 	v.codeWithFlag(c, &v.IsStable)
+	codec.Uint(c, &v.ReplacedAt)
 	codec.Uint(c, &v.ExpiresAt)
 }
 
@@ -183,7 +186,7 @@ func (s *State) applyPut(command *Command) {
 	if previous.Version != 0 && previous.Deletion != DeletionPurged {
 		previous.CheckedVersion, previous.CustomMetadata = 0, ""
 		candidates = append(candidates, RetainedVersion{
-			Value: previous, ExpiresAt: now + cmp.Or(command.Policy.Retention, DefaultRetention),
+			Value: previous, ReplacedAt: s.CreatedAt, ExpiresAt: now + cmp.Or(command.Policy.Retention, DefaultRetention),
 			IsStable: now > cmp.Or(s.LatestSince, previous.CreatedAt)+minStableTime,
 		})
 	}
