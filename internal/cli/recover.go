@@ -28,6 +28,8 @@ type recoverFlags struct {
 	mapFile, path, writeID, output string
 	writerKeyFile                  string
 	recoversAll, allowsUnverified  bool
+	includesHistory                bool
+	version                        uint64
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -57,9 +59,12 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.writeID, "write-id", "", "with --path: recover this write, even if it is superseded, deleted or uncommitted")
 	command.Flags().BoolVar(&flags.recoversAll, "all", false, "recover every secret, and print one JSON line for each path")
 	command.Flags().StringVar(&flags.output, "output", "", "new file for --path (default: standard output), or new directory for --all")
+	command.Flags().Uint64Var(&flags.version, "version", 0, "with --path: recover this retained version (default: the latest)")
+	command.Flags().BoolVar(&flags.includesHistory, "history", false, "with --all: also recover the retained versions")
+	command.MarkFlagsMutuallyExclusive("version", "write-id", "all")
+	command.MarkFlagsMutuallyExclusive("history", "path")
 	command.MarkFlagsOneRequired("path", "all")
 	command.MarkFlagsMutuallyExclusive("path", "all")
-	command.MarkFlagsMutuallyExclusive("write-id", "all")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	return command
 }
@@ -112,6 +117,7 @@ func (f *recoverFlags) runRecovery(ctx context.Context, directories []string, st
 	if !f.recoversAll {
 		return f.recoverPath(ctx, disks, writeID, stdout, stderr)
 	}
+	disks.IncludesHistory = f.includesHistory
 	summary, err := disks.ExportAll(ctx, f.output, stdout)
 	if err != nil {
 		return err
@@ -146,7 +152,12 @@ func (f *recoverFlags) recoverPath(ctx context.Context, disks *recovery.DiskSet,
 			return err
 		}
 	}
-	result := disks.RecoverSecret(ctx, f.path, writeID)
+	var result *recovery.Result
+	if f.version != 0 {
+		result = disks.RecoverVersion(ctx, f.path, f.version)
+	} else {
+		result = disks.RecoverSecret(ctx, f.path, writeID)
+	}
 	defer clear(result.Secret)
 	for _, warning := range result.Warnings {
 		fmt.Fprintln(stderr, "warning:", warning)

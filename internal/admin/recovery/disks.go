@@ -80,6 +80,8 @@ type Disk struct {
 type DiskSet struct {
 	// WriterKeys, if set, must authenticate each recovered secret.
 	WriterKeys *writerkey.Ring
+	// IncludesHistory makes [DiskSet.RecoverAll] recover the retained versions too.
+	IncludesHistory bool
 	// Disks has one entry for each directory, usable or not.
 	Disks []*Disk
 

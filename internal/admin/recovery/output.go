@@ -65,12 +65,13 @@ func (s *DiskSet) CheckOutputPath(path string) error {
 	return nil
 }
 
-// ManifestEntry is the JSON line that [DiskSet.ExportAll] writes for one path.
+// ManifestEntry is the JSON line that [DiskSet.ExportAll] writes for one version.
 type ManifestEntry struct {
 	Path string `json:"path"`
 	// Status is "recovered", "deleted" or "failed".
 	Status           string `json:"status"`
 	Version          uint64 `json:"version"`
+	IsReplaced       bool   `json:"replaced,omitempty"`
 	WriteID          string `json:"write_id"`
 	IsCommitted      bool   `json:"committed"`
 	IsWriterVerified bool   `json:"writer_verified"`
@@ -103,11 +104,15 @@ func (s *DiskSet) ExportAll(ctx context.Context, outputDirectory string, manifes
 		entry := ManifestEntry{
 			Path: result.Path, Version: result.Version, WriteID: hex.EncodeToString(result.WriteID[:]),
 			IsCommitted: result.IsCommitted, IsWriterVerified: result.IsWriterVerified, Warnings: result.Warnings,
+			IsReplaced: result.IsReplaced,
 		}
 		var counter *int
 		switch {
 		case result.Err == nil:
 			entry.Status, entry.File, counter = "recovered", GetFileName(result.Path), &summary.RecoveredCount
+			if result.IsReplaced {
+				entry.File += fmt.Sprintf(".v%d", result.Version) // GetFileName escapes each dot.
+			}
 			if err := atomicfile.Create(filepath.Join(outputDirectory, entry.File), result.Secret); err != nil {
 				return err
 			}

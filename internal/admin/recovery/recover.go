@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,9 @@ type Result struct {
 	Path string
 	// Version is 0 if it is unknown.
 	Version uint64
-	WriteID sharing.WriteID
+	// IsReplaced is true for a retained version, which is not the latest.
+	IsReplaced bool
+	WriteID    sharing.WriteID
 	// IsCommitted is false if the disks show the state as accepted only, so that
 	// the cluster may have discarded it.
 	IsCommitted bool
@@ -49,6 +52,11 @@ func (s *DiskSet) RecoverSecret(ctx context.Context, path string, writeID sharin
 	if writeID != (sharing.WriteID{}) {
 		return s.recoverWrite(path, writeID)
 	}
+	return s.RecoverVersion(ctx, path, 0)
+}
+
+// RecoverVersion returns version of path, which is the latest if 0, by the state with the highest ballot.
+func (s *DiskSet) RecoverVersion(ctx context.Context, path string, version uint64) *Result {
 	key, err := s.findKey(ctx, path)
 	if err != nil {
 		return &Result{Path: path, Err: err}
@@ -59,6 +67,13 @@ func (s *DiskSet) RecoverSecret(ctx context.Context, path string, writeID sharin
 	}
 	record := s.mergeRecords(key)
 	record.Path = path
+	if latest := &record.GetLatest().State; version != 0 && version != latest.Version {
+		if value := latest.FindVersion(version); value != nil {
+			return s.recoverValue(record, value)
+		}
+		err := fmt.Errorf("%w with the number %d; the latest is %d", ErrNoRecord, version, latest.Version)
+		return &Result{Path: path, Version: version, Err: err}
+	}
 	return s.recoverRecord(record, undecided[key])
 }
 
@@ -93,8 +108,10 @@ func (s *DiskSet) listPayloadWriteIDs(writeID sharing.WriteID) []sharing.WriteID
 			continue
 		}
 		for _, proposal := range []*register.Proposal{record.GetLatest(), &record.Committed} {
-			if original := proposal.State.GetPayloadWriteID(); proposal.State.Version != 0 && !slices.Contains(writeIDs, original) {
-				writeIDs = append(writeIDs, original)
+			for value := range proposal.State.AllVersions() {
+				if original := value.GetPayloadWriteID(); !slices.Contains(writeIDs, original) {
+					writeIDs = append(writeIDs, original)
+				}
 			}
 		}
 	}
@@ -102,20 +119,29 @@ func (s *DiskSet) listPayloadWriteIDs(writeID sharing.WriteID) []sharing.WriteID
 }
 
 // RecoverAll calls visit, concurrently, with the result of each path that has a
-// version or an item on the disks. It zeroes the secret when visit returns, and
+// version or an item on the disks, and with [DiskSet.IncludesHistory] of each retained write. It zeroes the secret when visit returns, and
 // stops at the first error of visit.
 func (s *DiskSet) RecoverAll(ctx context.Context, visit func(*Result) error) error {
 	undecided, err := s.scanItems(ctx, func(placement.KeyID) bool { return true })
 	if err != nil {
 		return err
 	}
-	visitKey := func(key placement.KeyID) error {
-		result := s.recoverRecord(s.mergeRecords(key), undecided[key])
+	visitResult := func(result *Result) error {
 		defer clear(result.Secret)
 		if errors.Is(result.Err, ErrNoRecord) {
 			return nil
 		}
 		return visit(result)
+	}
+	visitKey := func(key placement.KeyID) error {
+		record := s.mergeRecords(key)
+		err := visitResult(s.recoverRecord(record, undecided[key]))
+		for _, version := range record.GetLatest().State.Retained {
+			if err == nil && s.IncludesHistory && version.HasSecret() {
+				err = visitResult(s.recoverValue(record, &version.Value))
+			}
+		}
+		return err
 	}
 	err = runInParallel(ctx, replica.BucketCount, func(bucket int) error {
 		for _, key := range s.listKeys(bucket) {
@@ -140,10 +166,7 @@ func (s *DiskSet) RecoverAll(ctx context.Context, visit func(*Result) error) err
 // ballot includes every chosen one, and a delete keeps the version number.
 func (s *DiskSet) recoverRecord(record *mergedRecord, undecided []register.ItemHeader) *Result {
 	latest := &record.GetLatest().State
-	result := &Result{Path: record.Path, Version: latest.Version, WriteID: latest.WriteID}
-	committed := &record.Committed.State.Value
-	result.IsCommitted = committed.WriteID == latest.WriteID && committed.HasSecret() == latest.HasSecret() &&
-		committed.IsReadable() == latest.IsReadable()
+	result, committed := s.recoverValue(record, &latest.Value), &record.Committed.State.Value
 	for _, directory := range record.unreadable {
 		result.addWarning("the record in %s is unreadable and may name a later version", directory)
 	}
@@ -156,22 +179,39 @@ func (s *DiskSet) recoverRecord(record *mergedRecord, undecided []register.ItemH
 			result.addWarning("no record decides %s; it is an abandoned write or a later version", s.describeWrite(header.WriteID))
 		}
 	}
-	switch {
-	case latest.Version == 0 && len(result.Warnings) > 0:
+	if latest.Version == 0 && len(result.Warnings) > 0 {
 		result.Err = ErrUndecided
-	case latest.Version == 0:
+	}
+	index := slices.IndexFunc(latest.Retained, func(version register.RetainedVersion) bool { return version.IsReadable() })
+	if result.Err != nil && index >= 0 {
+		result.Err = fmt.Errorf("%w; --version %d recovers an earlier version", result.Err, latest.Retained[index].Version)
+	}
+	return result
+}
+
+// recoverValue combines value, a version in the latest state of record.
+func (s *DiskSet) recoverValue(record *mergedRecord, value *register.Value) *Result {
+	result := &Result{
+		Path: record.Path, Version: value.Version, WriteID: value.WriteID,
+		IsReplaced: value.Version != record.GetLatest().State.Version,
+	}
+	committed := cmp.Or(record.Committed.State.FindVersion(value.Version), &record.Committed.State.Value)
+	result.IsCommitted = committed.WriteID == value.WriteID && committed.HasSecret() == value.HasSecret() &&
+		committed.IsReadable() == value.IsReadable()
+	switch {
+	case value.Version == 0:
 		result.Err = ErrNoRecord
-	case latest.IsSoftDeleted():
+	case value.IsSoftDeleted():
 		result.Err = fmt.Errorf("version %d: %w, but its items are retained; --write-id %x recovers it",
-			latest.Version, ErrDeleted, latest.WriteID)
-	case !latest.HasSecret():
-		result.Err = fmt.Errorf("version %d: %w", latest.Version, ErrDeleted)
+			value.Version, ErrDeleted, value.WriteID)
+	case !value.HasSecret():
+		result.Err = fmt.Errorf("version %d: %w", value.Version, ErrDeleted)
 	default:
-		shares := s.collectShares(latest.WriteID)
-		if result.Secret, result.Err = combineShares(record.Path, &latest.Value, shares); result.Err != nil {
-			result.Err = fmt.Errorf("version %d: %w; %s", latest.Version, result.Err, s.describeMissingKeys(record.key, &latest.Value, shares))
+		shares := s.collectShares(value.WriteID)
+		if result.Secret, result.Err = combineShares(record.Path, value, shares); result.Err != nil {
+			result.Err = fmt.Errorf("version %d: %w; %s", value.Version, result.Err, s.describeMissingKeys(record.key, value, shares))
 		}
-		s.openEnvelope(result, latest.GetPayloadWriteID())
+		s.openEnvelope(result, value.GetPayloadWriteID())
 	}
 	return result
 }

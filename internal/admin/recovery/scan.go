@@ -133,7 +133,7 @@ func (s *DiskSet) scanItems(ctx context.Context, isSelected func(placement.KeyID
 }
 
 func isUndecided(state *register.State, header *register.ItemHeader) bool {
-	return !state.IsCurrent(header.WriteID) && state.ClassifyItem(header, 0, 0) == register.ItemUndecided
+	return !state.HasWrite(header.WriteID) && state.ClassifyItem(header, 0, 0) == register.ItemUndecided
 }
 
 // runInParallel calls task for each index below count, until one call fails or ctx ends.

@@ -26,6 +26,9 @@ type Cluster struct {
 	// WriterKeys authenticates every stored secret.
 	WriterKeys *writerkey.Ring
 
+	// Policy is that of each later put.
+	Policy register.Policy
+
 	t         *testing.T
 	directory string
 	stores    []*store.Store
@@ -122,7 +125,7 @@ func (c *Cluster) StoreShares(path string, secret []byte, shareCount int) regist
 // NewCommand returns a command that is born after all earlier ones.
 func (c *Cluster) NewCommand(kind register.CommandKind) register.Command {
 	c.clock++
-	command := register.Command{Kind: kind, Birth: c.clock, IssuedAt: c.clock}
+	command := register.Command{Kind: kind, Birth: c.clock, IssuedAt: c.clock, Policy: c.Policy}
 	_, _ = rand.Read(command.WriteID[:]) // Never fails.
 	return command
 }
