@@ -203,6 +203,18 @@ groups:
         for: 15m
         labels: {severity: critical}
         annotations: {summary: "A secret has 6 or more retired holders; the disks of 8 can give it."}
+      - alert: SharevaultBackupMissed
+        # The last values count for a day, so the loss of the exporting host does not end the alert.
+        expr: >-
+          time() - last_over_time(sharevault_backup_start_timestamp_seconds[1d])
+          > last_over_time(sharevault_backup_max_age_seconds[1d])
+        labels: {severity: critical}
+        annotations: {summary: "The latest complete run of the backup {{ $labels.backup }} is too old."}
+      - alert: SharevaultBackupUnreported
+        expr: absent(sharevault_backup_start_timestamp_seconds)
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "No export has reported a backup."}
       - alert: SharevaultMonitorDown
         expr: absent(sharevault_monitor_poll_success == 1)
         for: 2m

@@ -443,3 +443,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, kind: role, name: busy, outcome: right-denied}
             exp_annotations: {summary: "Over 100 requests of the role busy were right-denied."}
+  - interval: 1m
+    input_series:
+      # Increments start at 0, 15 and 30 minutes. Their host fails after an hour.
+      - {series: 'sharevault_backup_start_timestamp_seconds{backup="increment"}', values: 0+0x19 900+0x14 1800+0x24}
+      - {series: 'sharevault_backup_max_age_seconds{backup="increment"}', values: 3600+0x59}
+    alert_rule_test:
+      - {alertname: SharevaultBackupMissed, eval_time: 89m}
+      - alertname: SharevaultBackupMissed
+        eval_time: 92m
+        exp_alerts:
+          - exp_labels: {severity: critical, backup: increment}
+            exp_annotations: {summary: "The latest complete run of the backup increment is too old."}
+      - {alertname: SharevaultBackupUnreported, eval_time: 2h}
+      - alertname: SharevaultBackupUnreported
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No export has reported a backup."}

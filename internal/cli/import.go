@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/admin/migrate"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 )
@@ -25,17 +26,21 @@ type importFlags struct {
 	selection                                       migrate.Selection
 	droppedMetadata                                 []string
 	shouldOverwrite, shouldRestore, allowsPlaintext bool
+	asOf                                            string
+	shouldRestoreDestroyed                          bool
 	isDryRun, isCheck                               bool
 }
 
 func newImportCommand() *cobra.Command {
 	var flags importFlags
 	command := &cobra.Command{
-		Use:   "import FILE | --from-vault MOUNT[/DIRECTORY]",
+		Use:   "import FILE | DIRECTORY... | --from-vault MOUNT[/DIRECTORY]",
 		Short: "Import secrets from JSON Lines, CSV, a backup or a Vault server",
 		Long: "Store each record of a source, and read it back. A path that holds the same bytes is left\n" +
 			"unchanged, so repeating an import is safe. One that holds another secret, or was deleted,\n" +
 			"is reported and kept, unless --overwrite or --restore-deleted is given.\n\n" +
+			"Each DIRECTORY is a backup, or holds backups. The latest one is restored with its\n" +
+			"predecessors, without the secrets that any of them shows as destroyed.\n\n" +
 			"A JSON line or a CSV row has \"path\" and one of \"value\" (text), \"value_base64\" (bytes) and\n" +
 			"\"data\" (a KV object). A file or backup is checked completely before the first write; other\n" +
 			"plaintext from \"-\" or a pipe is checked as it is imported. --from-vault reads VAULT_ADDR,\n" +
@@ -44,8 +49,9 @@ func newImportCommand() *cobra.Command {
 		Example: "  sharevault import secrets.jsonl --state import.state\n" +
 			"  sharevault import accounts.csv --path-column id --value-column phrase --into accounts\n" +
 			"  sharevault import backup.age --identity backup.key --select accounts --restore-deleted --dry-run\n" +
+			"  sharevault import backups/ --identity backup.key --as-of 2027-01-07T14:00:00Z\n" +
 			"  sharevault import --from-vault secret",
-		Args: cobra.MaximumNArgs(1),
+		Args: cobra.ArbitraryArgs,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := flags.openSource(command, arguments)
 			if err != nil {
@@ -61,6 +67,10 @@ func newImportCommand() *cobra.Command {
 	set.StringArrayVar((*[]string)(&flags.selection), "select", nil,
 		"import only this source path and the paths below it; repeatable")
 	set.BoolVar(&flags.shouldRestore, "restore-deleted", false, "bring back secrets that were deleted in the cluster")
+	set.BoolVar(&flags.shouldRestoreDestroyed, "restore-destroyed", false,
+		"bring back secrets of a backup directory that a later backup or the cluster shows as destroyed")
+	set.StringVar(&flags.asOf, "as-of", "",
+		"restore the latest backup directory that finished by this time: RFC 3339, or an age such as 2h")
 	set.StringSliceVar(&flags.droppedMetadata, "drop-metadata", nil,
 		"Vault settings to import without: expiry, cas_required")
 	set.BoolVar(&flags.allowsPlaintext, "allow-plaintext", false, "permit an http:// VAULT_ADDR on another host")
@@ -95,6 +105,7 @@ func (f *importFlags) parsePaths() (err error) {
 
 func (f *importFlags) openSource(command *cobra.Command, arguments []string) (*importSource, error) {
 	err := cmp.Or(f.parsePaths(), f.validateLimits())
+	isChain := len(arguments) > 1 || slices.ContainsFunc(arguments, isDirectory)
 	switch {
 	case err != nil:
 		return nil, err
@@ -107,7 +118,14 @@ func (f *importFlags) openSource(command *cobra.Command, arguments []string) (*i
 	case !slices.Contains([]string{"", migrate.KeepCRLF, migrate.ConvertCRLF}, f.csv.QuotedCRLF):
 		return nil, fmt.Errorf("--quoted-crlf is %q, expected keep or lf", f.csv.QuotedCRLF)
 	case (len(arguments) == 0) == (f.vaultLocation == ""):
-		return nil, errors.New(`give either a file, "-" for standard input, or --from-vault`)
+		return nil, errors.New(`give either a file, "-" for standard input, backup directories, or --from-vault`)
+	case isChain:
+		if err := f.csv.CheckUnused(); err != nil {
+			return nil, err
+		}
+		return f.openChainSource(command, arguments)
+	case command.Flags().Changed("as-of") || f.shouldRestoreDestroyed:
+		return nil, errors.New("--as-of and --restore-destroyed need backup directories")
 	case f.vaultLocation != "":
 		if err := f.csv.CheckUnused(); err != nil {
 			return nil, err
@@ -129,13 +147,16 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 			}
 		}()
 	}
-	deniedCount := 0
+	deniedCount, damagedCount := 0, 0
 	importer := &migrate.Importer{
 		Limits: f.Limits, Prefix: f.targetDirectory, MayPrefixSelect: f.prefix != "",
 		ShouldOverwrite: f.shouldOverwrite, ShouldRestore: f.shouldRestore,
+		ShouldRestoreDestroyed: f.shouldRestoreDestroyed,
 		OnFailure: func(failure *migrate.RecordError) {
 			if fmt.Fprintln(command.ErrOrStderr(), failure); errors.Is(failure, client.ErrPermissionDenied) {
 				deniedCount++
+			} else if errors.Is(failure, migrate.ErrDamagedSource) {
+				damagedCount++
 			}
 		},
 	}
@@ -148,8 +169,11 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 	totalCount := 0
 	if f.isCheck || source.isValidatedFirst {
 		recordCount, invalidCount, err := importer.ValidateSource(command.Context(), source.readRecords)
-		if err == nil && invalidCount > deniedCount {
-			err = fmt.Errorf("%d of %d records are invalid", invalidCount-deniedCount, recordCount)
+		if invalidCount -= deniedCount + damagedCount; err == nil && invalidCount > 0 {
+			err = fmt.Errorf("%d of %d records are invalid", invalidCount, recordCount)
+		} else if err == nil && damagedCount > 0 && f.isCheck {
+			err = fmt.Errorf("%w: %d of %d records are unreadable in the source", client.ErrUnavailable,
+				damagedCount, recordCount)
 		} else if err == nil && deniedCount > 0 {
 			err = fmt.Errorf("%w: %d of %d records could not be read", client.ErrPermissionDenied, deniedCount, recordCount)
 		}
@@ -177,6 +201,9 @@ func (f *importFlags) openStateFile(settings *config.Client, source *importSourc
 		sha256.Sum256(clusterMap.Salt))
 	if len(f.selection) > 0 {
 		description += fmt.Sprintf(", selection %q", f.selection)
+	}
+	if f.shard.String() != new(bulk.Shard).String() {
+		description += fmt.Sprintf(", shard %v", &f.shard)
 	}
 	return migrate.OpenStateFile(f.stateFile, description)
 }
@@ -210,7 +237,11 @@ func (f *importFlags) writeSecrets(
 		return err
 	}
 	defer func() { err = errors.Join(err, vault.Close()) }()
-	report := &importReport{output: command.OutOrStdout(), isJSON: f.isJSON, isDryRun: f.isDryRun}
+	defer f.startThrottle(vault)()
+	importer.Throttle = f.Throttle
+	report := &importReport{
+		output: command.OutOrStdout(), isJSON: f.isJSON, isDryRun: f.isDryRun, omitsDeletions: source.hasAllDeletions,
+	}
 	if importer.OnResult = report.printResult; f.isDryRun {
 		importer.CheckDryRunWrite = func(path string) error {
 			if vault.peer.GetPermissions(path)&access.Write == 0 {

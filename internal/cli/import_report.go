@@ -17,15 +17,20 @@ import (
 type importReport struct {
 	output           io.Writer
 	isJSON, isDryRun bool
-	pathCount        int
+	// omitsDeletions only counts the paths that both the source and the cluster lack.
+	omitsDeletions bool
+	pathCount      int
 }
 
 // notableActions are named outside a dry run too. Conflicts go to standard error.
 var notableActions = []migrate.Action{
-	migrate.ActionRestore, migrate.ActionDeletedInSource, migrate.ActionDeletedOnlyInSource,
+	migrate.ActionRestore, migrate.ActionDeletedInSource, migrate.ActionDeletedOnlyInSource, migrate.ActionDestroyedLater,
 }
 
 func (r *importReport) printResult(result migrate.Result) error {
+	if r.omitsDeletions && result.Action == migrate.ActionDeletedInSource {
+		return nil
+	}
 	isPlanned := r.isDryRun && result.Action != migrate.ActionUnchanged
 	if !isPlanned && !slices.Contains(notableActions, result.Action) && len(result.DroppedMetadata) == 0 {
 		return nil
@@ -65,6 +70,7 @@ func (r *importReport) printSummary(counts migrate.ImportCounts, elapsedTime tim
 		{counts.Overwritten, "overwritten"}, {counts.Restored, "restored after deletion"},
 		{counts.Unchanged, "unchanged"},
 		{counts.Resumed, "finished earlier"}, {counts.Deleted, "deleted in the source"},
+		{counts.Destroyed, "destroyed since the backup"},
 		{counts.Conflicting, "conflicting"}, {counts.Unreadable, "unreadable in the cluster"},
 		{counts.Damaged, "unreadable in the source"}, {counts.Denied, "denied"}, {counts.Invalid, "invalid"},
 	} {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"filippo.io/age"
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/admin/migrate"
@@ -23,6 +24,8 @@ type importSource struct {
 	description string
 	// isValidatedFirst is true if all records are checked before the first write.
 	isValidatedFirst bool
+	// hasAllDeletions is true if the source has a record for every path that was ever deleted.
+	hasAllDeletions bool
 	// files are closed after the import.
 	files []io.Closer
 	// vault is nil unless the source is a server.
@@ -35,13 +38,48 @@ func (s *importSource) closeFiles() {
 	}
 }
 
+// loadIdentities returns none without --identity.
+func (f *importFlags) loadIdentities() ([]age.Identity, error) {
+	if f.identityFile == "" {
+		return nil, nil
+	}
+	return loadIdentities(f.identityFile)
+}
+
+func isDirectory(name string) bool {
+	information, err := os.Stat(name)
+	return err == nil && information.IsDir()
+}
+
+// openChainSource authenticates every file before the first write.
+func (f *importFlags) openChainSource(command *cobra.Command, directories []string) (*importSource, error) {
+	options := migrate.ChainOptions{Selection: f.selection, Shard: f.shard, RestoresDestroyed: f.shouldRestoreDestroyed}
+	var err error
+	if options.Identities, err = f.loadIdentities(); err == nil && command.Flags().Changed("as-of") {
+		options.AsOf, err = parsePastTime("as-of", f.asOf, time.Now())
+	}
+	if err != nil {
+		return nil, err
+	}
+	chain, err := migrate.OpenChain(command.Context(), directories, options)
+	if err != nil {
+		return nil, fmt.Errorf("%w; nothing was imported", err)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "selected %s, link %d of its chain, taken from %s to %s\n",
+		chain.Restored.Directory, chain.CountLinks(), chain.Restored.StartedTime.Format(time.RFC3339Nano),
+		chain.Restored.FinishedTime.Format(time.RFC3339Nano))
+	// Only a pass over the records finds a wrong --select, an ambiguous --prefix, or a path that --into makes invalid.
+	return &importSource{
+		readRecords: chain.ReadRecords, description: chain.GetDescription(), hasAllDeletions: true,
+		isValidatedFirst: len(f.selection) > 0 || f.targetDirectory != "",
+	}, nil
+}
+
 func (f *importFlags) openFileSource(command *cobra.Command, name string) (*importSource, error) {
-	options := migrate.FileOptions{CSVOptions: f.csv, Selection: f.selection}
-	if f.identityFile != "" {
-		var err error
-		if options.Identities, err = loadIdentities(f.identityFile); err != nil {
-			return nil, err
-		}
+	options := migrate.FileOptions{CSVOptions: f.csv, Selection: f.selection, Shard: f.shard}
+	var err error
+	if options.Identities, err = f.loadIdentities(); err != nil {
+		return nil, err
 	}
 	if name == "-" {
 		return f.openStreamSource(command.Context(), command.InOrStdin(), options)
@@ -97,7 +135,7 @@ func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, er
 	options := migrate.VaultOptions{
 		Limits: f.Limits, Location: f.vaultLocation,
 		Address: os.Getenv("VAULT_ADDR"), Token: os.Getenv("VAULT_TOKEN"), Namespace: os.Getenv("VAULT_NAMESPACE"),
-		AllowsPlaintext: f.allowsPlaintext, Selection: f.selection, DroppedMetadata: f.droppedMetadata,
+		AllowsPlaintext: f.allowsPlaintext, Selection: f.selection, Shard: f.shard, DroppedMetadata: f.droppedMetadata,
 		OnThrottle: func(rate float64) {
 			fmt.Fprintf(command.ErrOrStderr(),
 				"the rate limit of the Vault server blocked the import; continuing at %.1f requests/s\n", rate)

@@ -7,30 +7,46 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/admin/migrate"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 )
 
-const maxMigrationConcurrency = 4096
+const (
+	defaultMigrationConcurrency = 128
+	maxMigrationConcurrency     = 4096
+)
 
 // migrationFlags are the flags that import and export share.
 type migrationFlags struct {
 	bulkFlags
 	migrate.Limits
-	prefix string
-	isJSON bool
+	loadLimits bulk.Limits
+	shard      bulk.Shard
+	prefix     string
+	isJSON     bool
 }
 
 func (f *migrationFlags) addFlags(command *cobra.Command, prefixUsage string) {
 	f.clientFlags.addFlags(command)
 	f.addAccessLogFlag(command)
-	command.Flags().IntVar(&f.Concurrency, "concurrency", 128, "secrets in progress; a lower number leaves more capacity to other clients")
-	command.Flags().DurationVar(&f.RetryTimeout, "retry-timeout", time.Minute, "how long one secret is retried while a server is unavailable")
+	addThrottleFlags(command, &f.loadLimits, defaultMigrationConcurrency, "secrets")
+	addShardFlag(command, &f.shard)
+	command.Flags().Float64Var(&f.loadLimits.Rate, "rate", 0, "most secrets per second; 0 sets no limit")
+	command.Flags().DurationVar(&f.RetryTimeout, "retry-timeout", time.Minute,
+		"how long one secret is retried while a server is unavailable")
 	command.Flags().StringVar(&f.prefix, "prefix", "", prefixUsage)
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print the summary as JSON")
 }
 
+// validateLimits also completes f.Limits, apart from its throttle.
 func (f *migrationFlags) validateLimits() error {
-	if f.Concurrency < 1 || f.Concurrency > maxMigrationConcurrency {
+	if f.Concurrency = f.loadLimits.Concurrency; f.Concurrency < 1 || f.Concurrency > maxMigrationConcurrency {
 		return fmt.Errorf("--concurrency is %d, expected 1 to %d", f.Concurrency, maxMigrationConcurrency)
 	}
-	return nil
+	return f.loadLimits.Validate()
+}
+
+func (f *migrationFlags) startThrottle(vault *bulkClient) (stop func()) {
+	f.Throttle, stop = bulk.StartThrottle(embedded.GetCoordinator(vault.vault), f.loadLimits)
+	return stop
 }

@@ -45,6 +45,8 @@ func (f *backupFraming) addMarker(line string) error {
 		err := f.checkEnd()
 		*f = backupFraming{expectsTrailer: line == backupHeader}
 		return err
+	case strings.HasPrefix(line, fmt.Sprintf(`%s"format_version":%d,`, backupHeaderPrefix, segmentFormatVersion)):
+		return errors.New("the file is one segment of a backup; import its directory")
 	case !strings.HasPrefix(line, backupTrailerPrefix):
 		return errors.New("the backup is damaged, or has another format version than 1 or 2")
 	case !f.expectsTrailer:

@@ -2,13 +2,13 @@ package migrate
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"filippo.io/age"
 
@@ -17,14 +17,7 @@ import (
 
 var errNoReadQuorum = fmt.Errorf("%w: the key range has no read quorum", client.ErrUnavailable)
 
-type backupRecord struct {
-	Path        string    `json:"path"`
-	Version     uint64    `json:"version"`
-	CreatedTime time.Time `json:"created_time"`
-	Value       []byte    `json:"value_base64"`
-}
-
-// Exporter writes the secrets of a cluster to a backup.
+// Exporter writes the secrets of a cluster to a single backup file.
 type Exporter struct {
 	Limits
 	Store Store
@@ -145,11 +138,13 @@ func (e *Exporter) encodeSecret(ctx context.Context, scanned client.ScannedPath)
 	if scanned.IsRangeMissing {
 		retryTimeout = 0 // The listing has used the retries, but 8 share holders still suffice for a read.
 	}
-	secret, err := retryOperation(ctx, retryTimeout, func() (client.Secret, error) { return e.Store.Get(ctx, path) })
-	if err != nil {
-		return encodedSecret{readErr: fmt.Errorf("read %q: %w", path, err)}, nil
+	record, err := retryThrottled(ctx, e.Throttle, retryTimeout, func() (*backupRecord, error) {
+		return readBackupRecord(ctx, e.Store, path)
+	})
+	if err != nil || record == nil || record.IsDeleted {
+		return encodedSecret{readErr: cmp.Or(err, client.ErrNotFound)}, nil
 	}
-	defer clear(secret.Value)
-	line, err := json.Marshal(backupRecord{Path: path, Version: secret.Version, CreatedTime: secret.CreatedAt, Value: secret.Value})
+	defer clear(record.Value)
+	line, err := json.Marshal(record)
 	return encodedSecret{line: line}, err
 }

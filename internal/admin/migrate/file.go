@@ -19,6 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 )
 
 const (
@@ -36,6 +37,7 @@ type FileOptions struct {
 	// Identities decrypt a file that is encrypted with age, such as a backup.
 	Identities []age.Identity
 	Selection  Selection
+	Shard      bulk.Shard
 	// refusesBackup is set for an input whose records are imported before its end is checked.
 	refusesBackup bool
 }
@@ -55,7 +57,8 @@ func NewFileSource(open func() (io.Reader, error), options FileOptions) Source {
 				record.Err = errors.New("the path contains a byte order mark or another invisible character; remove it")
 			}
 			// A path that is unusable may be a damaged form of a selected one.
-			if matcher.matchPath(record.Path) || isPathMangled || client.ValidatePath(record.Path) != nil {
+			isSelected := matcher.matchPath(record.Path) && isInShard(options.Shard, record.Path)
+			if isSelected || isPathMangled || client.ValidatePath(record.Path) != nil {
 				if recordCount++; recordCount > start.RecordCount {
 					return emit(record)
 				}
@@ -110,8 +113,8 @@ func (r *stickyReader) Read(buffer []byte) (size int, err error) {
 }
 
 // peekStart returns input and its first bytes. A read error is left for the next read.
-func peekStart(input io.Reader, cause string) (*bufio.Reader, string) {
-	reader := bufio.NewReaderSize(&stickyReader{input: input, cause: cause}, 64<<10)
+func peekStart(input io.Reader) (*bufio.Reader, string) {
+	reader := bufio.NewReaderSize(&stickyReader{input: input}, 64<<10)
 	start, _ := reader.Peek(sniffSize)
 	return reader, string(start)
 }
@@ -126,25 +129,35 @@ func isEncrypted(start string) bool {
 	return strings.HasPrefix(start, armor.Header) || strings.HasPrefix(start, ageMagic)
 }
 
+// decryptFile returns the plaintext of an age file. Each of its errors but [io.EOF] names damage.
+func decryptFile(input io.Reader, identities []age.Identity) (io.Reader, error) {
+	const damageMessage = "the encrypted file is truncated or damaged"
+	if len(identities) == 0 {
+		return nil, errors.New("the file is encrypted with age; name its private key with --identity")
+	}
+	plaintext, err := age.Decrypt(input, identities...)
+	if _, isWrongKey := errors.AsType[*age.NoIdentityMatchError](err); isWrongKey {
+		return nil, errors.New("the file is encrypted for another key than that of --identity")
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", damageMessage, err)
+	}
+	return &stickyReader{input: plaintext, cause: damageMessage}, nil
+}
+
 func readFile(input io.Reader, options FileOptions, emit func(Record) error) error {
-	reader, start := peekStart(input, "")
+	reader, start := peekStart(input)
 	if isEncrypted(start) {
-		if len(options.Identities) == 0 {
-			return errors.New("the file is encrypted with age; name its private key with --identity")
-		}
 		if input = reader; strings.HasPrefix(start, armor.Header) {
 			input = armor.NewReader(reader)
 		}
-		plaintext, err := age.Decrypt(input, options.Identities...)
-		if _, isWrongKey := errors.AsType[*age.NoIdentityMatchError](err); isWrongKey {
-			return errors.New("the file is encrypted for another key than that of --identity")
-		} else if err != nil {
-			return fmt.Errorf("the encrypted file is truncated or damaged: %w", err)
+		plaintext, err := decryptFile(input, options.Identities)
+		if err != nil {
+			return err
 		}
-		reader, start = peekStart(plaintext, "the encrypted file is truncated or damaged")
+		reader, start = peekStart(plaintext)
 	}
 	text := textInput{isUTF16: strings.HasPrefix(start, "\xff\xfe") || strings.HasPrefix(start, "\xfe\xff")}
-	text.Reader, start = peekStart(newTextDecoder(reader), "")
+	text.Reader, start = peekStart(newTextDecoder(reader))
 	switch start = strings.TrimLeft(start, " \t\r\n"); {
 	case strings.HasPrefix(start, "PK\x03\x04") || strings.HasPrefix(start, "\x1f\x8b"):
 		return errors.New("the file is a spreadsheet or is compressed; save it as CSV, or decompress it")

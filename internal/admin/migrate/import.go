@@ -16,6 +16,9 @@ var (
 	// ErrDeletedSecret is the cause for a path whose secret was deleted in the cluster.
 	ErrDeletedSecret = fmt.Errorf("%w: the secret was deleted, and only --restore-deleted brings it back",
 		client.ErrConflict)
+	// ErrDestroyedSecret is the cause for a path of a backup directory whose secret was erased in the cluster.
+	ErrDestroyedSecret = fmt.Errorf("%w: the secret was destroyed, or its deletion has expired, "+
+		"and only --restore-destroyed brings it back", client.ErrConflict)
 	// ErrChangedSecret is the cause for a path that differs from a record that an earlier run finished.
 	ErrChangedSecret = fmt.Errorf("%w: the source or the cluster has changed since --state recorded the path "+
 		"as finished; remove the state file to import it again", client.ErrConflict)
@@ -36,8 +39,10 @@ type ImportCounts struct {
 	Restored    int `json:"restored"`
 	// Unchanged records equal the existing secret.
 	Unchanged int `json:"unchanged"`
-	// Deleted records are listed by a Vault server that has deleted their latest version.
+	// Deleted records are paths whose latest version the source has deleted.
 	Deleted int `json:"deleted_in_source"`
+	// Destroyed records are secrets of a backup that a later one shows as destroyed.
+	Destroyed int `json:"destroyed_later"`
 	// Conflicting, Unreadable, Damaged, Denied and Invalid records are not imported.
 	Conflicting int `json:"conflicting"`
 	Unreadable  int `json:"unreadable"`
@@ -53,7 +58,8 @@ func (c ImportCounts) GetFailedCount() int {
 
 // GetValidCount returns the number of records that are not invalid.
 func (c ImportCounts) GetValidCount() int {
-	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.GetFailedCount() - c.Invalid
+	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.Destroyed +
+		c.GetFailedCount() - c.Invalid
 }
 
 // Importer copies the records of a source to a cluster.
@@ -66,6 +72,8 @@ type Importer struct {
 	MayPrefixSelect bool
 	// ShouldOverwrite permits replacing a different secret, and ShouldRestore writing to a deleted path.
 	ShouldOverwrite, ShouldRestore bool
+	// ShouldRestoreDestroyed permits a record of a backup directory to replace a deletion that is not soft.
+	ShouldRestoreDestroyed bool
 	// State, if set, records each finished path and each write, so that no later run replaces a change that follows them.
 	State *StateFile
 	// CheckDryRunWrite, if set, makes the import a dry run. It takes the place of each write.
@@ -98,6 +106,8 @@ const (
 	// which the cluster still has a secret.
 	ActionDeletedInSource     Action = "deleted-in-source"
 	ActionDeletedOnlyInSource Action = "deleted-only-in-source"
+	// ActionDestroyedLater skips a secret that a later backup shows as destroyed.
+	ActionDestroyedLater Action = "destroyed-later"
 )
 
 // Result describes the import of one record.
@@ -130,7 +140,7 @@ func (i *Importer) checkRecords(source Source) Source {
 			if record.Err == nil {
 				record.Err = validatePath(i.Prefix + record.Path)
 			}
-			if record.Err == nil && record.fetchValue == nil {
+			if record.Err == nil && record.fetchValue == nil && !record.isDeleted && !record.isDestroyed {
 				record.Err = client.ValidateValue(record.Value)
 			}
 			if record.Err == nil && record.Line > 0 {
@@ -228,6 +238,8 @@ func (c *ImportCounts) addResult(result importResult) {
 		c.Unchanged++
 	case result.Action == ActionDeletedInSource, result.Action == ActionDeletedOnlyInSource:
 		c.Deleted++
+	case result.Action == ActionDestroyedLater:
+		c.Destroyed++
 	case errors.Is(result.failure, client.ErrConflict):
 		c.Conflicting++
 	case result.Action == ActionKeepUnreadable:
@@ -262,14 +274,17 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return importResult{}, err
 	case record.Err != nil:
 		return importResult{failure: newInvalidRecordError(&record)}, nil
+	case record.isDestroyed:
+		return importResult{Result: Result{Path: i.Prefix + record.Path, Action: ActionDestroyedLater},
+			sourcePath: record.Path, isResumed: record.isResumed}, nil
 	}
 	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, action: ActionUnchanged,
-		isResumed: record.isResumed}
+		isResumed: record.isResumed, isFromChain: record.isFromChain}
 	operation := write.storeValue
 	if record.Value == nil {
 		operation = write.compareDeletion
 	}
-	action, err := retryOperation(ctx, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
+	action, err := retryThrottled(ctx, i.Throttle, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
 	if i.State != nil && err == nil && write.acknowledgedVersion == 0 {
 		err = i.State.finishedPaths.addPath(write.path)
 	}

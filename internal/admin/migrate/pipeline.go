@@ -2,20 +2,16 @@ package migrate
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 )
 
-const (
-	// windowFactor times the concurrency bounds the inputs between the oldest
-	// unfinished one and the newest, and so the secrets in memory.
-	windowFactor  = 8
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 2 * time.Second
-)
+// windowFactor times the concurrency bounds the inputs between the oldest
+// unfinished one and the newest, and so the secrets in memory.
+const windowFactor = 8
 
 // Limits bound the load and the duration of an import or export.
 type Limits struct {
@@ -23,6 +19,15 @@ type Limits struct {
 	Concurrency int
 	// RetryTimeout is how long one operation is retried while a server is unavailable.
 	RetryTimeout time.Duration
+	// Throttle, if set, limits the secrets in progress further, and their rate.
+	Throttle *bulk.Throttle
+}
+
+func (l *Limits) getThrottle() *bulk.Throttle {
+	if l.Throttle != nil {
+		return l.Throttle
+	}
+	return bulk.NewThrottle(bulk.Limits{Concurrency: l.Concurrency})
 }
 
 type pipelineJob[Input, Output any] struct {
@@ -95,17 +100,31 @@ func receiveValue[T any](ctx context.Context, channel <-chan T) (value T) {
 	return value
 }
 
-// retryOperation repeats operation while it is unavailable or indeterminate, for
-// at most timeout.
-func retryOperation[T any](ctx context.Context, timeout time.Duration, operation func() (T, error)) (T, error) {
-	deadline := time.Now().Add(timeout)
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		result, err := operation()
-		if !client.IsTransient(err) || time.Now().After(deadline) {
-			return result, err
-		}
-		if receiveValue(ctx, time.After(delay/2+rand.N(delay))); ctx.Err() != nil {
-			return result, context.Cause(ctx)
-		}
+// retryOperation repeats operation while it is unavailable or indeterminate, for at most timeout.
+func retryOperation[T any](
+	ctx context.Context, timeout time.Duration, operation func() (T, error),
+) (result T, err error) {
+	err = bulk.RetryOperation(ctx, timeout, client.IsTransient, func() (err error) {
+		result, err = operation()
+		return err
+	})
+	if client.IsTransient(err) && ctx.Err() != nil {
+		err = context.Cause(ctx)
 	}
+	return result, err
+}
+
+// retryThrottled is [retryOperation] with a slot of throttle, which may be nil, for each attempt.
+func retryThrottled[T any](
+	ctx context.Context, throttle *bulk.Throttle, timeout time.Duration, operation func() (T, error),
+) (T, error) {
+	return retryOperation(ctx, timeout, func() (result T, err error) {
+		if throttle != nil {
+			if err := throttle.AcquireSlot(ctx, 1); err != nil {
+				return result, err
+			}
+			defer throttle.ReleaseSlot()
+		}
+		return operation()
+	})
 }

@@ -4,6 +4,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/wayward-custody/sharevault/client"
@@ -14,6 +15,9 @@ import (
 // Store is the part of [client.Client] that import and export use.
 type Store = accesslog.Store
 
+// ErrDamagedSource is the cause for a path that a source cannot supply, while it supplies others.
+var ErrDamagedSource = errors.New("the path is unreadable in the source")
+
 // Record is one secret of a source, or the reason why an entry is not one.
 type Record struct {
 	// Line is the record's first line in a file, or 0.
@@ -23,6 +27,9 @@ type Record struct {
 	Err   error
 	// isExported is true for a line of a backup or of `get --json`, whose path is that of a cluster.
 	isExported bool
+	// isFromChain is true for a record of a backup directory. It has no value if its path isDeleted, or
+	// if its version isDestroyed since.
+	isFromChain, isDeleted, isDestroyed bool
 	// isResumed is true if the start position of the import includes the record.
 	isResumed bool
 	// fetchValue, if set, supplies Value and losses. It retries while its server is unavailable.
@@ -47,7 +54,7 @@ type Position struct {
 // includesRecord reports whether a [Source] that starts at p omits record, which is its
 // recordNumber-th, from 1. A file resumes by the count, and a server by the path.
 func (p Position) includesRecord(record *Record, recordNumber int) bool {
-	if record.Line > 0 {
+	if record.Line > 0 || record.isFromChain {
 		return recordNumber <= p.RecordCount
 	}
 	return record.Path <= p.LastPath

@@ -1,11 +1,14 @@
 package migrate
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
 // Selection holds source paths. Each selects the secret at it and all secrets
@@ -28,6 +31,12 @@ func ParseSelection(paths []string) (selection Selection, err error) {
 func isWithin(path, root string) bool {
 	rest, hasPrefix := strings.CutPrefix(path, root)
 	return hasPrefix && (rest == "" || rest[0] == '/')
+}
+
+// isInShard divides the paths of a source that has no key ranges.
+func isInShard(shard bulk.Shard, path string) bool {
+	digest := hashPath(path)
+	return shard.ContainsRange(placement.RangeIndex(binary.BigEndian.Uint16(digest[:]) % placement.RangeCount))
 }
 
 // mayMatchBelow reports whether directory, which ends in "/", can hold a selected path.

@@ -27,7 +27,7 @@ func acquireStateLock(stateFile string) (*stateLock, error) {
 		err = checkFileIsLinked(file)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which a running or suspended import may be using: %w", stateFile, err), file.Close())
+		return nil, errors.Join(fmt.Errorf("lock %s, which a running or suspended command may be using: %w", stateFile, err), file.Close())
 	}
 	return &stateLock{file}, nil
 }

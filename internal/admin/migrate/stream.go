@@ -23,7 +23,7 @@ type Stream struct {
 
 // OpenStream reads input to its end if it must be spooled.
 func OpenStream(input io.Reader) (*Stream, error) {
-	reader, start := peekStart(input, "")
+	reader, start := peekStart(input)
 	stream := &Stream{input: reader}
 	if !isEncrypted(start) && !mayBeBackup(start) {
 		return stream, nil
@@ -37,7 +37,7 @@ func OpenStream(input io.Reader) (*Stream, error) {
 // mayBeBackup reports whether start, the first sniffSize bytes of a stream, has a header or a record
 // of a backup, or is cut before the end of a first line that may be JSON.
 func mayBeBackup(start string) bool {
-	_, text := peekStart(newTextDecoder(strings.NewReader(start)), "")
+	_, text := peekStart(newTextDecoder(strings.NewReader(start)))
 	firstLine, _, isComplete := strings.Cut(strings.TrimLeft(text, " \t\r\n"), "\n")
 	return strings.Contains(text, backupHeaderPrefix) || backupRecordPattern.MatchString(text) ||
 		len(start) == sniffSize && !isComplete && (firstLine == "" || firstLine[0] == '{')

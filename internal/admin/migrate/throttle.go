@@ -14,6 +14,9 @@ const (
 	// A block of minPenaltyDuration or more is a penalty for exceeding the rate limit.
 	// A shorter one is the rest of the limit's interval, and costs no throughput.
 	minPenaltyDuration = 2 * time.Second
+	// The probes of a server that refuses are between minProbeInterval and maxProbeInterval apart.
+	minProbeInterval = 50 * time.Millisecond
+	maxProbeInterval = 2 * time.Second
 	// minRequestRate is in requests per second.
 	minRequestRate = 0.5
 	// The rate rises by rateGrowthFactor after growthDelayFactor times the last penalty,
@@ -81,7 +84,7 @@ func (t *throttle) reserveRequest() (time.Duration, error) {
 	}
 	interval := time.Duration(float64(time.Second) / t.rate)
 	if !t.blockedAt.IsZero() {
-		interval = max(interval, min(max(now.Sub(t.blockedAt)/4, minRetryDelay), maxRetryDelay))
+		interval = max(interval, min(max(now.Sub(t.blockedAt)/4, minProbeInterval), maxProbeInterval))
 	}
 	t.nextRequestAt = now.Add(interval)
 	return 0, nil
@@ -95,7 +98,7 @@ func (t *throttle) recordRefusal(sentAt time.Time) {
 		return
 	}
 	if t.blockedAt.IsZero() {
-		t.blockedAt, t.nextRequestAt = time.Now(), time.Now().Add(minRetryDelay)
+		t.blockedAt, t.nextRequestAt = time.Now(), time.Now().Add(minProbeInterval)
 	}
 	if duration := time.Since(t.blockedAt); duration >= t.blockTimeout {
 		t.err = fmt.Errorf("%w for %v", errRateLimited, duration.Round(time.Second))

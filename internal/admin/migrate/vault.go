@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/gateway"
 )
 
@@ -34,6 +35,7 @@ type VaultOptions struct {
 	// Location is the mount, optionally followed by a directory in it.
 	Location  string
 	Selection Selection
+	Shard     bulk.Shard
 	// DroppedMetadata names the settings whose loss the operator accepts.
 	DroppedMetadata []string
 	// OnThrottle, if set, receives the requests per second after the server has blocked the import.
@@ -105,6 +107,7 @@ func (s *VaultSource) GetMountID() string { return s.mountID }
 type vaultWalk struct {
 	*VaultSource
 	matcher  *pathMatcher
+	shard    bulk.Shard
 	lastPath string
 	emit     func(Record) error
 }
@@ -112,7 +115,7 @@ type vaultWalk struct {
 // ReadRecords is a [Source]. Its records are in byte order of their paths. Only a pass from
 // the start checks that each selection matches.
 func (s *VaultSource) ReadRecords(ctx context.Context, start Position, emit func(Record) error) error {
-	walk := vaultWalk{s, s.options.Selection.newMatcher(), start.LastPath, emit}
+	walk := vaultWalk{s, s.options.Selection.newMatcher(), s.options.Shard, start.LastPath, emit}
 	keyCount, err := walk.readDirectory(ctx, s.directory)
 	switch {
 	case err != nil:
@@ -183,6 +186,8 @@ func (w *vaultWalk) readEntry(ctx context.Context, path string) error {
 	case isDirectory:
 		_, err := w.readDirectory(ctx, path)
 		return err
+	case !isInShard(w.shard, path):
+		return nil
 	default:
 		return w.emit(Record{Path: path, fetchValue: func(ctx context.Context) (fetchedValue, error) {
 			return readPath(ctx, w.VaultSource, func() (fetchedValue, error) { return w.readSecret(ctx, path) })

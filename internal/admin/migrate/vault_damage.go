@@ -12,9 +12,6 @@ import (
 // maxDamageRetryTime bounds the time for which one path with status 500 delays the paths after it.
 const maxDamageRetryTime = 10 * time.Second
 
-// ErrDamagedSource is the cause for a path that a Vault server fails to read while it serves others.
-var ErrDamagedSource = errors.New("the Vault server serves other paths, but not this one")
-
 // readPath retries read, the requests for one secret or directory. A lasting status 500 is an
 // [ErrDamagedSource] if the server answers another request meanwhile, and otherwise an outage.
 func readPath[T any](ctx context.Context, source *VaultSource, read func() (T, error)) (T, error) {

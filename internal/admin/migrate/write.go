@@ -18,7 +18,8 @@ type secretWrite struct {
 	path  string
 	value []byte
 	// isResumed is true if an earlier run finished the record, so that a difference is a later change.
-	isResumed bool
+	isResumed   bool
+	isFromChain bool
 	// action is the result once a read returns value.
 	action Action
 	// acknowledgedVersion is 0 until a write succeeds.
@@ -62,6 +63,7 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 		hasSecret, isEqual := err == nil, subtle.ConstantTimeCompare(current.Value, w.value) == 1
 		clear(current.Value)
 		deleted, isDeleted := errors.AsType[*client.DeletedError](err)
+		isErased := isDeleted && deleted.Kind != client.DeletionSoft
 		if isDeleted {
 			current.Version = deleted.Version
 		}
@@ -94,7 +96,9 @@ func (w *secretWrite) storeValue(ctx context.Context) (Action, error) {
 			return "", fmt.Errorf("%w: another client changed the secret after a write that may have applied", client.ErrConflict)
 		case hasSecret && !w.ShouldOverwrite:
 			return ActionKeepDifferent, ErrDifferentSecret
-		case isDeleted && !w.ShouldRestore:
+		case isErased && w.isFromChain && !w.ShouldRestoreDestroyed:
+			return ActionKeepDeleted, ErrDestroyedSecret
+		case isDeleted && !w.ShouldRestore && (!isErased || !w.ShouldRestoreDestroyed):
 			return ActionKeepDeleted, ErrDeletedSecret
 		case hasSecret && w.isLaterChange(condition):
 			return ActionKeepDifferent, ErrChangedSecret

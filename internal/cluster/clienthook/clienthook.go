@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
+	"github.com/wayward-custody/sharevault/internal/cluster/listing"
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 )
@@ -18,6 +19,8 @@ type Internals interface {
 	GetCoordinator() *coordinator.Coordinator
 	// OpenSignedSet returns an empty replica of the tokens that shares the client's connections.
 	OpenSignedSet() *signedset.Replica
+	// RunLister calls list, and again whenever the cluster map changes. It needs the right to read all paths.
+	RunLister(ctx context.Context, list func(context.Context, *listing.Lister) error) error
 	// EraseTokenTable destroys the token table of an earlier release.
 	EraseTokenTable(ctx context.Context) error
 	// PlanWriterKeyEntry returns the entry against which all writers are to check their rings. For an

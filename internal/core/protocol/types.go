@@ -99,6 +99,9 @@ const (
 
 	TypeAbsences Type = 220
 
+	TypeCompareCommitDigests Type = 221
+	TypeCompareCommits       Type = 222
+
 	TypeSignedSet Type = 230
 )
 

@@ -68,7 +68,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		}
 		return !isNode
 	case protocol.TypeRead, protocol.TypeSubmit, protocol.TypeScanPaths, protocol.TypeProbePaths, protocol.TypePollTasks,
-		protocol.TypeTaskResult, protocol.TypeFalseEvidence:
+		protocol.TypeTaskResult, protocol.TypeFalseEvidence, protocol.TypeCompareCommitDigests, protocol.TypeCompareCommits:
 		return !isNode
 	case protocol.TypeStore:
 		return true

@@ -94,6 +94,8 @@ func (n *node) handleRequest(request *transport.Request) {
 		})
 	case protocol.TypeScanPaths, protocol.TypeProbePaths:
 		n.serveListing(request)
+	case protocol.TypeCompareCommitDigests, protocol.TypeCompareCommits:
+		n.serveCommitComparison(request)
 	case protocol.TypeRefreshLocate, protocol.TypeRefreshDeal, protocol.TypeRefreshList, protocol.TypeRefreshMargins, protocol.TypeRefreshFetch,
 		protocol.TypeRefreshStripeTerms:
 		n.serveRefresh(request)

@@ -74,6 +74,21 @@ func (n *node) serveListing(request *transport.Request) {
 	})
 }
 
+// serveCommitComparison needs the right to read all paths.
+func (n *node) serveCommitComparison(request *transport.Request) {
+	if protocol.Type(request.Type) == protocol.TypeCompareCommitDigests {
+		serveTask(n, request, func(ctx context.Context, message *listing.DigestRequest) (codec.Message, error) {
+			return n.runListing(ctx, &request.Peer, []string{""},
+				func() (codec.Message, error) { return n.listing.HandleDigests(n.replica, message), nil })
+		})
+		return
+	}
+	serveTask(n, request, func(ctx context.Context, message *listing.CommitsRequest) (codec.Message, error) {
+		return n.runListing(ctx, &request.Peer, []string{""},
+			func() (codec.Message, error) { return n.listing.HandleCommits(n.replica, message) })
+	})
+}
+
 // runListing calls handle if peer may read each of paths, and so all below them.
 func (n *node) runListing(ctx context.Context, peer *identity.Peer, paths []string, handle func() (codec.Message, error)) (codec.Message, error) {
 	if slices.ContainsFunc(paths, func(path string) bool { return peer.GetPermissions(path)&access.Read == 0 }) {

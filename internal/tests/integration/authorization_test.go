@@ -14,6 +14,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/listing"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -194,6 +195,8 @@ func TestNodesEnforceRightsAndLimits(t *testing.T) {
 			}
 			c.verifyFailure(pool, holder, &register.ReadRequest{Key: c.clusterMap.HashPath("app/absent"), Path: "app/absent"}, denialMessage)
 		}
+		c.verifyFailure(reader, holder, new(listing.DigestRequest), denialMessage)
+		c.verifyFailure(reader, holder, new(listing.CommitsRequest), denialMessage)
 		// A permitted key, and the key of a probe, yield no share of another key's write.
 		for _, key := range []placement.KeyID{c.clusterMap.HashPath("other/a"), {}} {
 			var reply register.ReadReply

@@ -13,9 +13,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/admin/migrate"
 	"github.com/wayward-custody/sharevault/internal/server/monitor/browsertest"
 	"github.com/wayward-custody/sharevault/internal/testbed/devcluster"
 	"github.com/wayward-custody/sharevault/internal/tests/programtest"
@@ -114,7 +116,8 @@ func TestMonitorReportsARackLoss(t *testing.T) {
 	if strings.Contains(exposition, "confidential") || strings.Contains(exposition, c.token) {
 		t.Error("the metrics contain a path or the token")
 	}
-	verifyMetricNames(t, exposition)
+	require.NoError(t, migrate.WriteMetricsFile(filepath.Join(c.directory, "backup.prom"), "backup", time.Now(), time.Hour))
+	verifyMetricNames(t, exposition+readText(t, c.directory, "backup.prom"))
 	c.expectExitCode(exitSuccess, "audit")
 
 	// A rack's loss and repair show on the page without a reload.

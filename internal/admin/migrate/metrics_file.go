@@ -1,0 +1,27 @@
+package migrate
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
+)
+
+const metricsFormat = `# HELP sharevault_backup_start_timestamp_seconds The start of the latest complete backup.
+# TYPE sharevault_backup_start_timestamp_seconds gauge
+sharevault_backup_start_timestamp_seconds{backup=%[1]q} %[2]d
+# HELP sharevault_backup_max_age_seconds The age at which the latest backup counts as missed.
+# TYPE sharevault_backup_max_age_seconds gauge
+sharevault_backup_max_age_seconds{backup=%[1]q} %[3]d
+`
+
+// WriteMetricsFile reports a successful backup in the text format of Prometheus. The label backup is
+// name, which must differ among the files of one host.
+func WriteMetricsFile(file, name string, startedTime time.Time, maxAge time.Duration) error {
+	text := fmt.Appendf(nil, metricsFormat, name, startedTime.Unix(), int64(maxAge.Seconds()))
+	if err := atomicfile.WriteOrReplace(file, text); err != nil {
+		return err
+	}
+	return os.Chmod(file, 0o644) //nolint:gosec // The exporter runs as another user, and the file has only two times.
+}
