@@ -1,10 +1,12 @@
 package refresh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -15,7 +17,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
-// maxAttemptCount bounds the sharings of zero that one [Dealer.RefreshPath] deals.
+// maxAttemptCount bounds the sharings of zero that [Dealer.RefreshPath] deals for one write.
 const maxAttemptCount = 3
 
 // ErrUnavailable reports a refresh that is not known to have taken effect. The secret
@@ -50,9 +52,9 @@ const (
 // Target names the secret to refresh.
 type Target struct {
 	Path string
-	// WriteID, unless it is zero, restricts the refresh to that write.
+	// WriteID, unless it is zero, restricts the refresh to that write, which may be of a retained version.
 	WriteID sharing.WriteID
-	// DealtBefore extends the refresh to any other write whose items are older. WriteID may come
+	// DealtBefore extends the refresh to every other write whose items are older. WriteID may come
 	// from a stale node, and its successor may be due too.
 	DealtBefore register.Timestamp
 	// RequiresHomes defers the refresh while an item is on a spare or in a handoff group.
@@ -88,33 +90,61 @@ type Dealer struct {
 	MessageLog *msglog.Writer
 }
 
-// RefreshPath gives the secret of target new items on the nodes that hold the present
-// ones. It needs all 28, apart from those that it may restore or hand off, and otherwise fails with [ErrUnavailable].
+// outcomePrecedence orders the outcomes of the writes of one path. The last that occurs is that of the path.
+var outcomePrecedence = []Outcome{OutcomeNoSecret, OutcomeSuperseded, OutcomeRefreshed, OutcomeDeferred}
+
+// RefreshPath gives each write that target selects new items on the nodes that hold the present ones, the
+// latest first. It needs all 28, apart from those that it may restore or hand off, and otherwise fails with
+// [ErrUnavailable]. The failure of one write does not hold up the others.
 func (d *Dealer) RefreshPath(ctx context.Context, target Target) (outcome Outcome, err error) {
-	for range maxAttemptCount {
-		if outcome, err = d.attemptRefresh(ctx, target); !errors.Is(err, errRetry) || ctx.Err() != nil {
+	filter := WriteFilter{WriteID: target.WriteID, DealtBefore: target.DealtBefore}
+	for range register.MaxVersionCount + 1 {
+		writeOutcome, located, writeErr := d.refreshWrite(ctx, target, filter)
+		if slices.Index(outcomePrecedence, writeOutcome) > slices.Index(outcomePrecedence, outcome) {
+			outcome = writeOutcome
+		}
+		if writeErr != nil && filter.BelowVersion != 0 {
+			writeErr = fmt.Errorf("retained version below %d: %w", filter.BelowVersion, writeErr)
+		}
+		if err = cmp.Or(err, writeErr); !located.HasOlderMatch {
 			break
 		}
+		filter.BelowVersion = located.Value.Version
 	}
-	return outcome, err
-}
-
-func (d *Dealer) attemptRefresh(ctx context.Context, target Target) (Outcome, error) {
-	s, err := d.locateValue(ctx, target.Path)
 	if err != nil {
 		return "", err
 	}
+	return outcome, nil
+}
+
+// refreshWrite refreshes the newest write that filter matches. located is what its last attempt has found.
+func (d *Dealer) refreshWrite(
+	ctx context.Context, target Target, filter WriteFilter,
+) (outcome Outcome, located LocateReply, err error) {
+	for range maxAttemptCount {
+		var s *survey
+		if s, err = d.locateValue(ctx, target.Path, filter); err != nil {
+			return "", located, err
+		}
+		located = s.latest
+		if outcome, err = d.attemptRefresh(ctx, target, filter, s); !errors.Is(err, errRetry) || ctx.Err() != nil {
+			break
+		}
+	}
+	return outcome, located, err
+}
+
+func (d *Dealer) attemptRefresh(ctx context.Context, target Target, filter WriteFilter, s *survey) (Outcome, error) {
 	value := &s.latest.Value
-	isDue := value.HasSecret() && GetDealTime(value) < target.DealtBefore
-	switch isSuperseded := target.WriteID != (sharing.WriteID{}) && !value.IsCurrent(target.WriteID) && !isDue; {
-	case !s.isFresh && (isSuperseded || !value.HasSecret()):
+	switch isMatch := filter.matchesValue(value); {
+	case !s.isFresh && !isMatch:
 		// Any other stale value ends in a conflict.
 		return "", fmt.Errorf("%w: no read quorum votes under cluster map version %d", errRetry, d.Map.Version)
-	case isSuperseded && !s.latest.IsCommitted && s.committedDealTime < target.DealtBefore:
+	case !s.latest.IsCommitted && s.committed.DueVersion != 0 && (!isMatch || s.committed.DueVersion > value.Version):
 		return "", fmt.Errorf("%w: the successor of the write is not known to be chosen", errRetry)
-	case isSuperseded:
+	case !isMatch && filter != WriteFilter{DealtBefore: filter.DealtBefore}:
 		return OutcomeSuperseded, nil
-	case !value.HasSecret():
+	case !isMatch:
 		return OutcomeNoSecret, nil
 	case !value.Locations.HasDistinctSites(d.Map):
 		// The deltas of two stripes determine all deltas.

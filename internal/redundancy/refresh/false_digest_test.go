@@ -45,7 +45,7 @@ func (c *memoryCluster) verifyFirstSlot() {
 	stored, isPresent := c.getReplica(0, 0).GetItem(c.layout.Key, writeID)
 	require.True(c.t, isPresent)
 	require.NoError(c.t, c.getReplica(0, 0).RemoveItem(c.layout.Key, writeID))
-	s, err := c.dealer.locateValue(c.t.Context(), testPath)
+	s, err := c.dealer.locateValue(c.t.Context(), testPath, WriteFilter{})
 	require.NoError(c.t, err)
 	slots, _ := sharing.ChooseHelpers(0, 0, s.found[0], 0)
 	spec := sharing.RepairSpec{WriteID: writeID, Target: sharing.Participant{Member: c.layout.GetNode(0, 0).Member}, Helpers: s.listHelpers(0, slots)}

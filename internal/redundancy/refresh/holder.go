@@ -45,12 +45,16 @@ func (h *Holder) HandleLocate(request *LocateRequest) *LocateReply {
 		return new(LocateReply)
 	}
 	latest := record.GetLatest()
-	reply := &LocateReply{IsReady: true, Role: role, Ballot: latest.Ballot, Value: latest.State.Value, Fence: latest.State.Fence, IsCommitted: record.Accepted == nil}
+	value, hasOlderMatch := request.Filter.selectValue(&latest.State)
+	reply := &LocateReply{
+		IsReady: true, Role: role, Ballot: latest.Ballot, Value: *value, HasOlderMatch: hasOlderMatch,
+		Fence: latest.State.Fence, IsCommitted: record.Accepted == nil,
+		Committed: CommittedSummary{record.Committed.Ballot, request.Filter.findDueVersion(&record.Committed.State)},
+	}
 	_, reply.IsActive = h.Replica.GetEpoch()
-	reply.CommittedDealTime = GetDealTime(&record.Committed.State.Value)
 	writeID := request.WriteID
 	if writeID == (sharing.WriteID{}) {
-		writeID = latest.State.WriteID
+		writeID = value.WriteID
 	} else {
 		reply.SpareSlots = h.GetSpareSlots(sharing.WriteName{Key: key, WriteID: writeID})
 	}

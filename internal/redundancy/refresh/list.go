@@ -162,10 +162,12 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 		if err != nil {
 			return keyscan.Cost{}, err
 		}
-		cost, values := keyscan.Cost{ReadCount: 1}, []*register.Value{&record.Committed.State.Value}
+		cost, values := keyscan.Cost{ReadCount: 1}, slices.Collect(record.Committed.State.AllWrites())
 		// An acknowledged write is only accepted until its commit notice arrives.
-		if latest := &record.GetLatest().State.Value; !values[0].IsCurrent(latest.WriteID) {
-			values = append(values, latest)
+		for value := range record.GetLatest().State.AllWrites() {
+			if !record.Committed.State.HasWrite(value.WriteID) {
+				values = append(values, value)
+			}
 		}
 		for _, value := range values {
 			if reasons := h.findReasons(request, key, value); reasons != 0 && isVisible(record.Path) {
@@ -203,9 +205,6 @@ func GetDealTime(value *register.Value) register.Timestamp {
 
 // findReasons covers all four stripes, because the group of another stripe may lack the record.
 func (h *Holder) findReasons(request *ListRequest, key placement.KeyID, value *register.Value) (reasons Reasons) {
-	if !value.HasSecret() {
-		return 0
-	}
 	if h.Replica.GetBindings(value.WriteID) != (replica.Bindings{}) {
 		reasons |= ReasonRepairSpare
 	}

@@ -13,15 +13,15 @@ import (
 
 const itemCount = placement.StripeCount * placement.SlotsPerStripe
 
-// survey is what the nodes reported about the latest write of one path.
+// survey is what the nodes reported about one write of a path.
 type survey struct {
 	layout placement.Layout
 	// latest is the reply with the highest ballot that two members of a group agree on.
 	latest LocateReply
 	// isFresh is true if a read quorum votes under the dealer's map, and has no higher ballot.
 	isFresh bool
-	// committedDealTime is the highest CommittedDealTime that two members of a group agree on.
-	committedDealTime register.Timestamp
+	// committed has the highest ballot of those that two members of a group agree on.
+	committed CommittedSummary
 	// holders holds the node that stores each slot of found.
 	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
 	found    [placement.StripeCount]sharing.SlotSet
@@ -39,8 +39,8 @@ type survey struct {
 }
 
 // locateValue asks the 28 homes of path, and the spares if those are no read quorum.
-// If the survey is fresh, its value is not older than any acknowledged one.
-func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) {
+// If the survey is fresh, its state is not older than any acknowledged one.
+func (d *Dealer) locateValue(ctx context.Context, path string, filter WriteFilter) (*survey, error) {
 	s := &survey{layout: d.Map.GetLayout(d.Map.HashPath(path))}
 	var callErr error
 	for _, positionCount := range []int{placement.SlotsPerStripe, placement.GroupSize} {
@@ -51,8 +51,8 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 			}
 		}
 		var replies []LocateReply
-		replies, callErr = d.callLocate(ctx, nodes, &LocateRequest{Path: path})
-		s.latest, s.committedDealTime = selectLatest(nodes, replies), selectCommittedDealTime(nodes, replies)
+		replies, callErr = d.callLocate(ctx, nodes, &LocateRequest{Path: path, Filter: filter})
+		s.latest, s.committed = selectLatest(nodes, replies), selectCommitted(nodes, replies)
 		var answered, voters placement.VoterSet
 		for index, reply := range replies {
 			if stripe := index / positionCount; reply.IsReady {
@@ -81,7 +81,7 @@ func (d *Dealer) locateValue(ctx context.Context, path string) (*survey, error) 
 func selectLatest(nodes []placement.NodeID, replies []LocateReply) (latest LocateReply) {
 	proposals, commits := register.Witnesses[LocateReply]{}, register.Witnesses[LocateReply]{}
 	for index, reply := range replies {
-		claim := LocateReply{Ballot: reply.Ballot, Value: reply.Value, Fence: reply.Fence}
+		claim := LocateReply{Ballot: reply.Ballot, Value: reply.Value, Fence: reply.Fence, HasOlderMatch: reply.HasOlderMatch}
 		if !reply.IsReady {
 			continue
 		}
@@ -94,11 +94,11 @@ func selectLatest(nodes []placement.NodeID, replies []LocateReply) (latest Locat
 	return latest
 }
 
-func selectCommittedDealTime(nodes []placement.NodeID, replies []LocateReply) (highest register.Timestamp) {
-	witnesses := register.Witnesses[register.Timestamp]{}
+func selectCommitted(nodes []placement.NodeID, replies []LocateReply) (highest CommittedSummary) {
+	witnesses := register.Witnesses[CommittedSummary]{}
 	for index := range replies {
-		if dealtAt := replies[index].CommittedDealTime; witnesses.AddClaim(nodes[index], dealtAt) {
-			highest = max(highest, dealtAt)
+		if claim := replies[index].Committed; witnesses.AddClaim(nodes[index], claim) && claim.Ballot.IsAbove(highest.Ballot) {
+			highest = claim
 		}
 	}
 	return highest

@@ -5,7 +5,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
-	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/redundancy/repair"
@@ -37,7 +36,7 @@ type MarginReply struct {
 	Writes []ListedWrite
 }
 
-// ListedWrite is the committed write of a path.
+// ListedWrite is a committed write of a path.
 type ListedWrite struct {
 	Path    string
 	WriteID sharing.WriteID
@@ -60,7 +59,7 @@ func (w *ListedWrite) Code(c *codec.Codec) {
 // MarginSource is the part of [repair.Scheduler] that knows the spare margins.
 type MarginSource interface {
 	GetMarginCounts() (counts repair.MarginCounts, isComplete bool)
-	TakeLowMarginKeys(level, limit int) []placement.KeyID
+	TakeLowMarginWrites(level, limit int) []sharing.WriteName
 }
 
 // HandleMargins answers request, with the writes whose paths isVisible accepts.
@@ -70,13 +69,13 @@ func (h *Holder) HandleMargins(request *MarginRequest, source MarginSource, isVi
 	for level, count := range counts {
 		reply.Counts[level] = uint32(count)
 	}
-	for _, key := range source.TakeLowMarginKeys(int(request.Level), int(request.Limit)) {
-		record, err := h.Replica.GetRecord(key)
+	for _, name := range source.TakeLowMarginWrites(int(request.Level), int(request.Limit)) {
+		record, err := h.Replica.GetRecord(name.Key)
 		if err != nil {
 			return nil, fmt.Errorf("list the writes that lack spares: %w", err)
 		}
 		if isVisible(record.Path) {
-			reply.Writes = append(reply.Writes, ListedWrite{Path: record.Path, WriteID: record.Committed.State.WriteID})
+			reply.Writes = append(reply.Writes, ListedWrite{Path: record.Path, WriteID: name.WriteID})
 		}
 	}
 	return reply, nil

@@ -10,10 +10,12 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
-// LocateRequest asks a node for its latest value of Path, and for its item of a write.
+// LocateRequest asks a node for a value of Path, and for its item of a write.
 type LocateRequest struct {
 	Path string
-	// WriteID is zero for the write of the node's latest value.
+	// Filter selects the value: the newest write that matches, or else the latest version.
+	Filter WriteFilter
+	// WriteID is zero for the write of that value.
 	WriteID sharing.WriteID
 }
 
@@ -23,7 +25,15 @@ func (*LocateRequest) GetType() protocol.Type { return protocol.TypeRefreshLocat
 // Code implements [codec.Message].
 func (m *LocateRequest) Code(c *codec.Codec) {
 	c.String(&m.Path)
+	m.Filter.Code(c)
 	c.Array(m.WriteID[:])
+}
+
+// CommittedSummary describes a node's committed state.
+type CommittedSummary struct {
+	Ballot register.Ballot
+	// DueVersion is the newest version that the filter matches by its age, or 0.
+	DueVersion uint64
 }
 
 // LocateReply describes a node's record and item. It contains no item.
@@ -33,13 +43,14 @@ type LocateReply struct {
 	// IsActive is true if the node is in an active epoch, without which it stores no item.
 	IsActive bool
 	Role     register.Role
-	// Ballot, Value and Fence are from the proposal with the highest ballot.
+	// Ballot, Value, HasOlderMatch and Fence are from the proposal with the highest ballot.
 	Ballot      register.Ballot
 	Value       register.Value
 	Fence       register.Timestamp
 	IsCommitted bool
-	// CommittedDealTime is the time at which the items of the committed value were created.
-	CommittedDealTime register.Timestamp
+	// HasOlderMatch is true if the filter also matches a version below that of Value.
+	HasOlderMatch bool
+	Committed     CommittedSummary
 	// ItemSize is zero unless the node has an item that matches its digest.
 	ItemSize uint32
 	Stripe   uint8
@@ -50,8 +61,9 @@ type LocateReply struct {
 
 // Code implements [codec.Message].
 func (m *LocateReply) Code(c *codec.Codec) {
-	c.Flags(&m.IsReady, &m.IsCommitted, &m.IsActive)
-	codec.Uint(c, &m.CommittedDealTime)
+	c.Flags(&m.IsReady, &m.IsCommitted, &m.IsActive, &m.HasOlderMatch)
+	m.Committed.Ballot.Code(c)
+	codec.Uint(c, &m.Committed.DueVersion)
 	m.Role.Code(c)
 	m.Ballot.Code(c)
 	m.Value.Code(c)

@@ -100,8 +100,7 @@ func (s *Scheduler) hasAnnounced(view *View) bool {
 }
 
 // listAnnouncements returns the owned keys with a stripe in a group that has recovered since
-// the last listing, and those inherited from an owner that may have left without announcing
-// them. Of a key's primary groups, the first that holds its own stripe announces it.
+// the last listing, and those inherited from an owner that may have left without announcing them.
 func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (recovered, inherited []announcement) {
 	if !slices.ContainsFunc(generations, func(generation uint64) bool { return generation != 0 }) {
 		return nil, nil
@@ -114,17 +113,12 @@ func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (recover
 			if !hasRecovery && !isInherited {
 				continue
 			}
-			record, err := s.agent.Replica.GetRecord(key)
-			value := &record.Committed.State.Value
-			stripe := max(slices.IndexFunc(value.Locations[:], func(location register.StripeLocation) bool { return !location.IsHandedOff }), 0)
-			if err != nil || !value.HasSecret() || s.agent.Map.GetPrimaries(key)[stripe] != s.agent.Self.Group {
-				continue
-			}
-			for _, location := range value.Locations {
-				entry := announcement{path: record.Path, group: location.HandoffGroup}
-				switch generation := getGeneration(generations, entry.group); {
-				case !location.IsHandedOff || generation == 0:
-				case generation != getGeneration(listed.generations, entry.group):
+			record, _ := s.agent.Replica.GetRecord(key) // An unreadable record has no writes.
+			for _, group := range s.agent.listAnnouncedGroups(key, &record.Committed.State) {
+				entry := announcement{path: record.Path, group: group}
+				switch generation := getGeneration(generations, group); {
+				case generation == 0:
+				case generation != getGeneration(listed.generations, group):
 					recovered = append(recovered, entry)
 				case isInherited:
 					inherited = append(inherited, entry)
@@ -133,6 +127,23 @@ func (s *Scheduler) listAnnouncements(view *View, generations []uint64) (recover
 		}
 	})
 	return recovered, inherited
+}
+
+// listAnnouncedGroups returns the handoff groups of those writes of state that this group announces. Of a
+// write's primary groups, that is the first which holds its own stripe.
+func (a *Agent) listAnnouncedGroups(key placement.KeyID, state *register.State) (groups []placement.GroupID) {
+	isAtPrimary := func(location register.StripeLocation) bool { return !location.IsHandedOff }
+	for value := range state.AllWrites() {
+		if a.Map.GetPrimaries(key)[max(slices.IndexFunc(value.Locations[:], isAtPrimary), 0)] != a.Self.Group {
+			continue
+		}
+		for _, location := range value.Locations {
+			if location.IsHandedOff {
+				groups = append(groups, location.HandoffGroup)
+			}
+		}
+	}
+	return groups
 }
 
 // sendAnnouncements runs a ballot without effect for each of batch. Its commit notice
@@ -159,9 +170,9 @@ func (s *Scheduler) selectUnconfirmed(ctx context.Context, announcements []annou
 		}
 		key := clusterMap.HashPath(entry.path)
 		record, err := s.agent.Replica.GetRecord(key)
-		if value := &record.Committed.State.Value; err != nil {
+		if value := findHandedOffWrite(&record.Committed.State, entry.group); err != nil {
 			unconfirmed = append(unconfirmed, entry)
-		} else if isHandedOffTo(value, entry.group) {
+		} else if value != nil {
 			pathsByKey[key] = entry.path
 			namesByGroup[entry.group] = append(namesByGroup[entry.group], sharing.WriteName{Key: key, WriteID: value.WriteID})
 		}
@@ -178,14 +189,21 @@ func (s *Scheduler) selectUnconfirmed(ctx context.Context, announcements []annou
 	return unconfirmed
 }
 
-func isHandedOffTo(value *register.Value, group placement.GroupID) bool {
-	return value.HasSecret() && slices.ContainsFunc(value.Locations[:], func(location register.StripeLocation) bool {
+// findHandedOffWrite returns the latest write of state that has a stripe handed off to group, or nil.
+func findHandedOffWrite(state *register.State, group placement.GroupID) *register.Value {
+	isInGroup := func(location register.StripeLocation) bool {
 		return location.IsHandedOff && location.HandoffGroup == group
-	})
+	}
+	for value := range state.AllWrites() {
+		if slices.ContainsFunc(value.Locations[:], isInGroup) {
+			return value
+		}
+	}
+	return nil
 }
 
 // countInformedMembers returns, for each of names, the number of members of group that have
-// committed a state in which the write is handed off to group.
+// committed a state in which a write is handed off to group.
 func (a *Agent) countInformedMembers(ctx context.Context, group placement.GroupID, names []sharing.WriteName) []int {
 	ctx, cancel := a.Runtime.WithTimeout(ctx, voteQueryTimeout)
 	defer cancel()
@@ -199,7 +217,7 @@ func (a *Agent) countInformedMembers(ctx context.Context, group placement.GroupI
 	memberCounts := make([]int, len(names))
 	for _, reply := range replies {
 		for index, report := range reply.Reports[:min(len(reply.Reports), len(names))] {
-			if report.IsCommitted && report.Proposal != nil && isHandedOffTo(&report.Proposal.State.Value, group) {
+			if report.IsCommitted && report.Proposal != nil && findHandedOffWrite(&report.Proposal.State, group) != nil {
 				memberCounts[index]++
 			}
 		}

@@ -15,6 +15,10 @@ type Backlog struct {
 	ItemCount, UnplacedCount int
 	// UndecodableCount counts the stripes that local repair cannot restore.
 	UndecodableCount int
+	// UndecodableRetainedCount counts those of retained writes. They block nothing, so no other count has them.
+	UndecodableRetainedCount int
+	// RetainedItemCount counts the items of ItemCount that belong to retained writes.
+	RetainedItemCount int
 	// ReturnCount counts the whole stripes that await the move to their primary group.
 	ReturnCount int
 	// CountsByMissingShares partitions StripeCount by [Finding.MissingShareCount].
@@ -32,7 +36,9 @@ type stripeCounts struct {
 	missingCount, awaitingCount      uint8
 	missingShareCount, unplacedCount uint8
 	isUndecodable, isUnverified      bool
-	hasUnexplainedLoss               bool
+	hasUnexplainedLoss, isRetained   bool
+	// isLostRetained is true for an undecodable stripe of a retained write. Only its owner sets isUndecodable.
+	isLostRetained bool
 	// isUnconfirmed is true while nothing shows that the stripe lacks an item. It ends when a
 	// step finds an item missing, or after maxRetryShift steps without progress.
 	isUnconfirmed bool
@@ -45,7 +51,10 @@ func newStripeCounts(finding *Finding) stripeCounts {
 		missingCount: uint8(finding.MissingCount), awaitingCount: uint8(finding.AwaitingCount),
 		missingShareCount: uint8(finding.MissingShareCount), unplacedCount: uint8(finding.UnplacedCount),
 		isUndecodable: finding.IsUndecodable && finding.IsOwned, isUnverified: finding.IsUnverified,
-		hasUnexplainedLoss: finding.hasUnexplainedLoss,
+		hasUnexplainedLoss: finding.hasUnexplainedLoss, isRetained: finding.isRetained,
+	}
+	if finding.isRetained && finding.IsUndecodable {
+		return stripeCounts{isLostRetained: true, isUndecodable: counts.isUndecodable}
 	}
 	// Several members may keep a stripe queued that none can repair, so only its owner counts it.
 	if (finding.IsUndecodable || finding.UnplacedCount > 0 || finding.isDeferred) && !finding.IsOwned {
@@ -63,12 +72,20 @@ func (b *Backlog) addStripe(counts stripeCounts, sign int) {
 		b.UnconfirmedCount += sign
 		return
 	}
+	if counts.isLostRetained {
+		if counts.isUndecodable {
+			b.UndecodableRetainedCount += sign
+		}
+		return
+	}
 	if counts.isUnverified {
 		if b.UnverifiedCount += sign; counts.missingCount == 0 && counts.awaitingCount == 0 {
 			return
 		}
 	}
-	b.ItemCount += sign * int(counts.awaitingCount)
+	if b.ItemCount += sign * int(counts.awaitingCount); counts.isRetained {
+		b.RetainedItemCount += sign * int(counts.awaitingCount)
+	}
 	b.UnplacedCount += sign * int(counts.unplacedCount)
 	if counts.isUndecodable {
 		b.UndecodableCount += sign

@@ -106,7 +106,7 @@ func checkAllPossibleOrdersRun(t *testing.T, stripe uint8, faults *[placement.Sl
 	for range 3 * (maxPostponementCount + 2) {
 		now = now.Add(time.Minute)
 		keys.takeKeys(now, 1)
-		status.IsOverdue = keys.isOverdue(status.Key)
+		status.IsOverdue = keys.isOverdue(stripeID{Key: status.Key})
 		plan = PlanRepair(status, 0)
 		finding := &Finding{hasPostponedOrder: plan.hasPostponedOrder}
 		for _, order := range plan.Orders {
@@ -227,13 +227,13 @@ func TestMemberThatNeverCatchesUpDelaysOneScanOnly(t *testing.T) {
 
 func TestFailingStripesDoNotStarveLessUrgentOnes(t *testing.T) {
 	var keys queue
-	failing, repairable, now := &Finding{Key: placement.KeyID{1}, MissingCount: 2}, &Finding{Key: placement.KeyID{2}, MissingCount: 1}, time.Now()
+	failing, repairable, now := &Finding{subject: newSubject(placement.KeyID{1}), MissingCount: 2}, &Finding{subject: newSubject(placement.KeyID{2}), MissingCount: 1}, time.Now()
 	keys.addKey(failing)
 	keys.addKey(repairable)
 	for range maxRetryShift + 1 {
-		require.Equal(t, []placement.KeyID{failing.Key}, keys.takeKeys(now, 1))
+		require.Equal(t, []placement.KeyID{failing.Key}, listStripeKeys(keys.takeKeys(now, 1)))
 		keys.finishStep(failing, now)
 		now = now.Add(time.Minute)
 	}
-	require.Equal(t, []placement.KeyID{repairable.Key}, keys.takeKeys(now, 1))
+	require.Equal(t, []placement.KeyID{repairable.Key}, listStripeKeys(keys.takeKeys(now, 1)))
 }

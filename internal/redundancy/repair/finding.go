@@ -1,13 +1,15 @@
 package repair
 
 import (
+	"encoding/binary"
+
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-// Finding is the state of one key's stripe after a step.
+// Finding is the state of one stripe after a step.
 type Finding struct {
-	Key placement.KeyID
+	subject
 	// IsComplete is true if nothing remains to do.
 	IsComplete bool
 	// HasProgressed is true if the step changed the stripe, so that another step
@@ -37,6 +39,36 @@ type Finding struct {
 	// hasPostponedOrder is that of the step's [Plan].
 	hasPostponedOrder bool
 }
+
+// subject is the stripe of a [Finding].
+type subject struct {
+	stripeID
+	// isResolved is true if the step has read the key's record, which sets the following fields.
+	isResolved bool
+	// resolvedWriteID is zero if this group holds no such stripe.
+	resolvedWriteID sharing.WriteID
+	isRetained      bool
+	// retained holds the key's other stripes, if the ID is that of its latest one.
+	retained []stripeID
+}
+
+// newBlankFinding returns a finding of id that reports neither a loss nor its completion.
+func newBlankFinding(id stripeID) *Finding { return &Finding{subject: subject{stripeID: id}} }
+
+func (s *subject) getID() stripeID { return s.stripeID }
+
+// getResolvedID returns an ID that continues to name the write after a put.
+func (s *subject) getResolvedID() stripeID { return stripeID{Key: s.Key, WriteID: s.resolvedWriteID} }
+
+// getWriteTag returns a hash of the resolved write, or 0 if that is unknown.
+func (s *subject) getWriteTag() uint32 {
+	if !s.isResolved {
+		return 0
+	}
+	return binary.BigEndian.Uint32(s.resolvedWriteID[:]) | 1
+}
+
+func (f *Finding) getPriority() priority { return getPriority(f.MissingCount, f.isRetained) }
 
 // action is what the queue does with a key after a step.
 type action uint8
@@ -73,9 +105,9 @@ func (f *Finding) needsBallot() bool {
 
 // newFinding returns the finding for plan, the result of [PlanRepair] for status, before any order.
 // unready holds the members that are catching up.
-func newFinding(status *StripeStatus, plan *Plan, unready placement.MemberSet) Finding {
+func newFinding(of subject, status *StripeStatus, plan *Plan, unready placement.MemberSet) Finding {
 	finding := Finding{
-		Key: status.Key, IsComplete: !plan.HasWork() && plan.IsFinal && !status.Stripe.IsHandoff,
+		subject: of, IsComplete: !plan.HasWork() && plan.IsFinal && !status.Stripe.IsHandoff,
 		MissingCount: plan.GetMissingCount(), MissingShareCount: plan.GetMissingShareCount(),
 		AwaitingCount: plan.AwaitingCount, UnplacedCount: plan.UnplacedCount,
 		IsUndecodable: plan.IsUndecodable, IsUnverified: plan.Unknown != 0, hasPostponedOrder: plan.hasPostponedOrder,

@@ -39,15 +39,15 @@ func (r *returnRequest) Code(c *codec.Codec) {
 	}
 }
 
-// CanReturn reports whether the stripe of key is not handed off, or each slot has a
+// canReturn reports whether the stripe of id is not handed off, or each slot has a
 // home or recorded spare in the primary group that seems reachable. It is also true if the cluster map has
 // another primary group, so that a ballot shows whether the record is still current.
-func (a *Agent) CanReturn(key placement.KeyID) bool {
-	stripe, isHeld := a.Replica.GetStripe(key)
-	if !isHeld || !stripe.IsHandoff || a.Map.GetPrimaries(key)[stripe.Index] != stripe.PrimaryGroup {
+func (a *Agent) canReturn(id stripeID) bool {
+	stripe, isHeld := a.getStripe(id)
+	if !isHeld || !stripe.IsHandoff || a.Map.GetPrimaries(id.Key)[stripe.Index] != stripe.PrimaryGroup {
 		return true
 	}
-	return hasReceivers(key, &stripe, a.IsReachable)
+	return hasReceivers(id.Key, &stripe, a.IsReachable)
 }
 
 // hasReceivers reports whether each slot of a handed-off stripe has an available home or recorded spare.
@@ -60,13 +60,14 @@ func hasReceivers(key placement.KeyID, stripe *replica.Stripe, isAvailable func(
 	return true
 }
 
-// AddReturnSpares has the register name a spare of the primary group for each slot of a
+// addReturnSpares has the register name a spare of the primary group for each slot of a
 // handed-off stripe that has no available receiver. It reports whether it submitted a change.
 // If the write has used up those spares, it lists the secret for renewal.
-func (a *Agent) AddReturnSpares(ctx context.Context, key placement.KeyID) bool {
-	record, err := a.Replica.GetRecord(key)
-	stripe, isHeld := a.Replica.GetStripe(key)
-	if err != nil || !isHeld {
+func (a *Agent) addReturnSpares(ctx context.Context, id stripeID) bool {
+	stripe, isHeld := a.getStripe(id)
+	key, name := id.Key, sharing.WriteName{Key: id.Key, WriteID: stripe.WriteID}
+	path, value := a.findCommittedWrite(name)
+	if value == nil || !isHeld {
 		return false
 	}
 	available := a.findReachableMembers(stripe.PrimaryGroup) &^ a.findRefusingMembers(stripe.PrimaryGroup)
@@ -74,29 +75,29 @@ func (a *Agent) AddReturnSpares(ctx context.Context, key placement.KeyID) bool {
 	isAvailable := func(node placement.NodeID) bool {
 		return node.Group != stripe.PrimaryGroup || available.Contains(node.Member)
 	}
-	command, isChanged := register.AddSpares(key, &record.Committed.State.Value, register.Command{}, isAvailable)
+	command, isChanged := register.AddSpares(key, value, register.Command{}, isAvailable)
 	// With fewer available members, a new write could not return either.
 	if !isChanged && stripe.IsHandoff && available.Count() >= placement.SlotsPerStripe && !hasReceivers(key, &stripe, isAvailable) {
-		a.setRenewalRequest(sharing.WriteName{Key: key, WriteID: stripe.WriteID}, true)
+		a.setRenewalRequest(name, true)
 	}
-	return isChanged && a.Submit(ctx, record.Path, command)
+	return isChanged && a.Submit(ctx, path, command)
 }
 
 // returnStripes has each holder copy its item to the slot's home in the primary
 // group, and ends the handoff of each stripe whose copies are durable. This is
 // the one exchange of the package that sends items to another site.
 func (s session) returnStripes(ctx context.Context, tasks []*stripeTask) (byteCount int) {
-	tasks = slices.DeleteFunc(tasks, func(task *stripeTask) bool { return !s.CanReturn(task.status.Key) })
+	tasks = slices.DeleteFunc(tasks, func(task *stripeTask) bool { return !s.canReturn(task.finding.getResolvedID()) })
 	results, byteCount := s.orderReturns(ctx, tasks)
 	s.RunAll(len(tasks), func(index int) {
 		task := tasks[index]
 		task.finding.HasProgressed = false
-		if record, err := s.Replica.GetRecord(task.status.Key); err == nil && record.Committed.State.IsCurrent(task.status.Stripe.WriteID) {
-			s.finishReturn(ctx, task, &record, &results[index])
+		if path, value := s.findCommittedWrite(task.getWriteName()); value != nil {
+			s.finishReturn(ctx, task, path, value, &results[index])
 		}
 		// The result must be in this node's record, from which the other members
 		// learn it. A full disk can prevent that after a successful ballot.
-		_, isHeld := s.Replica.GetStripe(task.status.Key)
+		_, isHeld := s.getStripe(task.finding.getID())
 		task.finding.IsComplete = !isHeld
 	})
 	return byteCount
@@ -137,7 +138,9 @@ func (s session) orderReturns(ctx context.Context, tasks []*stripeTask) (results
 }
 
 // finishReturn submits the command that follows from results.
-func (s session) finishReturn(ctx context.Context, task *stripeTask, record *register.Record, results *slotResults) {
+func (s session) finishReturn(
+	ctx context.Context, task *stripeTask, path string, value *register.Value, results *slotResults,
+) {
 	var failedSlots sharing.SlotSet
 	for slot := range sharing.AllSlots.All() {
 		if !results[slot].isSuccess {
@@ -155,13 +158,13 @@ func (s session) finishReturn(ctx context.Context, task *stripeTask, record *reg
 			mayEnd = mayEnd || failedSlots.Remove(slot) == 0 && s.refusals.isRefusing(holder, s.Runtime.GetTime())
 		}
 	}
-	if mayEnd && s.Submit(ctx, record.Path, record.Committed.State.NewHandoffEnd(task.status.Stripe.Index)) || failedSlots == 0 {
+	if mayEnd && s.Submit(ctx, path, value.NewHandoffEnd(task.status.Stripe.Index)) || failedSlots == 0 {
 		return
 	}
-	if !hasMostCopies || !s.hasRefusingHome(&task.status) || !s.AddReturnSpares(ctx, task.status.Key) {
+	if !hasMostCopies || !s.hasRefusingHome(&task.status) || !s.addReturnSpares(ctx, task.finding.getResolvedID()) {
 		// A home refuses an item unless it knows of the handoff. An empty ballot informs
 		// it, or shows this group that the handoff is over.
-		s.Submit(ctx, record.Path, register.Command{Kind: register.CommandFence})
+		s.Submit(ctx, path, register.Command{Kind: register.CommandFence})
 	}
 }
 
@@ -175,17 +178,20 @@ func (s session) serveReturn(ctx context.Context, requests []returnRequest) []re
 	s.RunAll(len(requests), func(index int) {
 		request := &requests[index]
 		item, isPresent := s.Replica.GetItem(request.Key, request.WriteID)
-		record, err := s.Replica.GetRecord(request.Key)
-		if !isPresent || err != nil || record.Path == "" {
+		path, value := s.findCommittedWrite(request.WriteName)
+		if !isPresent {
 			return
 		}
 		defer clear(item.Data)
+		if value == nil {
+			return
+		}
 		// Any node can propose a state, so only the signed map may direct an item to a group.
-		value, primary := &record.Committed.State.Value, s.Map.GetPrimaries(request.Key)[item.Stripe]
+		primary := s.Map.GetPrimaries(request.Key)[item.Stripe]
 		location := &value.Locations[item.Stripe]
 		// A member that is behind the owner must not report a copy in a former primary group.
-		if value.IsCurrent(request.WriteID) && primary == request.primaryGroup && primary == location.PrimaryGroup {
-			results[index] = s.sendReturn(ctx, record.Path, location, item, placement.NodeID{Group: primary, Member: request.receiver})
+		if request.primaryGroup == primary && location.PrimaryGroup == primary {
+			results[index] = s.sendReturn(ctx, path, location, item, placement.NodeID{Group: primary, Member: request.receiver})
 		}
 	})
 	return results

@@ -62,7 +62,7 @@ func (s *Scheduler) checkHandoffOwners(ctx context.Context, state *groupState) {
 	for _, key := range keys {
 		positions := placement.GetPositions(key, s.agent.Self.Group)
 		if GetOwner(&positions, view.Members) != s.agent.Self.Member && s.agent.isOwner(view, key, &positions) {
-			s.queue.addKey(&Finding{Key: key})
+			s.queue.addKey(newBlankFinding(stripeID{Key: key}))
 		}
 	}
 	s.handoffs.dueAt = s.runtime.GetTime().Add(max(minOwnerCheckInterval, ownerCheckIdleFactor*s.runtime.GetTimeSince(startedAt)))

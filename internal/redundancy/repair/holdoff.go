@@ -39,7 +39,7 @@ func (s *Scheduler) checkLosses(ctx context.Context, state *groupState) {
 	}
 	keys, isFirstLoss := keys[:0], map[sharing.WriteName]bool{}
 	for _, task := range first {
-		keys, isFirstLoss[task.getWriteName()] = append(keys, task.status.Key), true
+		keys, isFirstLoss[task.getWriteName()] = append(keys, task.finding.getID()), true
 	}
 	for _, task := range step.inspectLosses(ctx, keys, plannedCount) {
 		switch {
@@ -53,12 +53,13 @@ func (s *Scheduler) checkLosses(ctx context.Context, state *groupState) {
 }
 
 // inspectLosses returns the tasks of those keys whose losses exceed the absences. It changes nothing.
-func (s session) inspectLosses(ctx context.Context, keys []placement.KeyID, plannedCount int) []*stripeTask {
+func (s session) inspectLosses(ctx context.Context, keys []stripeID, plannedCount int) []*stripeTask {
 	ctx, cancel := s.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	_, tasks := s.planStripes(ctx, keys)
 	return slices.DeleteFunc(tasks, func(task *stripeTask) bool {
-		return !exceedsAbsences(task.finding.MissingCount, task.finding.hasUnexplainedLoss, plannedCount)
+		counts := newStripeCounts(task.finding)
+		return !exceedsAbsences(int(counts.missingCount), counts.hasUnexplainedLoss, plannedCount)
 	})
 }
 

@@ -58,18 +58,22 @@ type voterQuery struct {
 type chosenWrite struct {
 	path     string
 	proposal *register.Proposal
-	// copies holds the reports of the holders by stripe. It is nil if the commit needs none.
-	copies *[placement.StripeCount]stripeCopy
+	// checked has an element for each write whose items the commit needs.
+	checked []*writeCopies
 }
 
-// countShares returns the number of shares that a read obtains from w.copies.
-func (w *chosenWrite) countShares() (shareCount int) {
-	for stripe := range w.copies {
-		if fingerprint, isFound := w.copies[stripe].findFingerprint(); isFound {
-			shareCount += register.CountShares(stripe, w.copies[stripe].getSlots(fingerprint, noPosition))
+// writeCopies holds the reports of the holders of one write, by stripe.
+type writeCopies [placement.StripeCount]stripeCopy
+
+// isUnreadable reports whether a read obtains too few shares from w.
+func (w *writeCopies) isUnreadable() bool {
+	shareCount := 0
+	for stripe := range w {
+		if fingerprint, isFound := w[stripe].findFingerprint(); isFound {
+			shareCount += register.CountShares(stripe, w[stripe].getSlots(fingerprint, noPosition))
 		}
 	}
-	return shareCount
+	return shareCount < placement.ShareThreshold
 }
 
 // LearnCommits asks the voters of names, and commits the proposals that their reports prove chosen.
@@ -77,14 +81,19 @@ func (w *chosenWrite) countShares() (shareCount int) {
 func (a *Agent) LearnCommits(ctx context.Context, names []sharing.WriteName) {
 	var writes []chosenWrite
 	var batch describeBatch
-	for _, learner := range a.queryVotes(ctx, names) {
+	for index, learner := range a.queryVotes(ctx, names) {
 		record, err := a.Replica.GetRecord(learner.Layout.Key)
 		write := chosenWrite{path: record.Path, proposal: learner.FindChosenProposal()}
 		if write.proposal == nil || err != nil || write.path == "" {
 			continue
 		}
+		state := &write.proposal.State
 		if learner.NeedsItemCheck(write.proposal) {
-			write.copies = a.addHolderQueries(&batch, learner.Layout.Key, &write.proposal.State.Value)
+			write.checked = append(write.checked, a.addHolderQueries(&batch, learner.Layout.Key, &state.Value))
+		}
+		// The refresh of a retained version ends its previous write too.
+		if value := state.FindWrite(names[index].WriteID); value != nil && value != &state.Value && value.RefreshedAt != 0 {
+			write.checked = append(write.checked, a.addHolderQueries(&batch, learner.Layout.Key, value))
 		}
 		writes = append(writes, write)
 	}
@@ -92,7 +101,7 @@ func (a *Agent) LearnCommits(ctx context.Context, names []sharing.WriteName) {
 	defer cancel()
 	a.runDescribeBatch(ctx, &batch)
 	for _, write := range writes {
-		if write.copies != nil && write.countShares() < placement.ShareThreshold {
+		if slices.ContainsFunc(write.checked, (*writeCopies).isUnreadable) {
 			continue
 		}
 		if a.OnLearnedCommit != nil {
@@ -103,8 +112,8 @@ func (a *Agent) LearnCommits(ctx context.Context, names []sharing.WriteName) {
 }
 
 // addHolderQueries adds the reachable holders of value to batch, and returns the destination of their reports.
-func (a *Agent) addHolderQueries(batch *describeBatch, key placement.KeyID, value *register.Value) *[placement.StripeCount]stripeCopy {
-	copies := new([placement.StripeCount]stripeCopy)
+func (a *Agent) addHolderQueries(batch *describeBatch, key placement.KeyID, value *register.Value) *writeCopies {
+	copies := new(writeCopies)
 	for stripe := range copies {
 		group := value.Locations[stripe].GetHolder()
 		for position, member := range placement.GetPositions(key, group) {

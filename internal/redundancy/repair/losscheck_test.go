@@ -27,7 +27,7 @@ func TestFindingOfAnEarlierEpochDoesNotEndAHoldOff(t *testing.T) {
 		g.scheduler.HandleDrainNotice(g.positions[0])
 		g.scheduler.HandleDrainNotice(g.positions[1])
 		g.runEpoch(time.Minute, 0, 1)
-		require.EqualValues(t, 2, g.scheduler.queue.entries[g.name.Key].missingCount)
+		require.EqualValues(t, 2, g.scheduler.queue.entries[stripeID{Key: g.name.Key}].missingCount)
 		g.storeOnSpare(t, 1, 8)
 		g.runEpoch(time.Minute, 1)
 		require.True(t, g.scheduler.isDelayed())

@@ -20,65 +20,80 @@ type MarginCounts [1 + placement.SpareCount]int
 
 func getMarginLevel(margin int) int { return 1 + max(margin, -1) }
 
-// marginIndex holds keys by the level of their spare margin. The zero value is empty. It is safe
+// marginIndex holds keys by the levels of their stripes' spare margins. The zero value is empty. It is safe
 // for concurrent use.
 type marginIndex struct {
 	mutex  sync.Mutex
 	levels [len(MarginCounts{})]map[placement.KeyID]marginEntry
+	counts MarginCounts
 }
 
 type marginEntry struct {
 	// listableAt is in seconds since the start of the node.
 	listableAt   uint32
 	listingCount uint8
+	// stripeCount counts the key's stripes of this level. They are listed one at a time, so that their refreshes
+	// do not contend, and in turn, so that one that fails holds up no other.
+	stripeCount, nextStripeIndex uint8
+}
+
+// marginListing selects one of the stripes that key has at some level.
+type marginListing struct {
+	key         placement.KeyID
+	stripeIndex int
 }
 
 func (m *marginIndex) removeAllKeys() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clear(m.levels[:])
+	m.counts = MarginCounts{}
 }
 
-// setMargin records the margin of key. It omits the key if maxMargin, that of a new write, is no higher.
-func (m *marginIndex) setMargin(key placement.KeyID, margin, maxMargin int) {
+// setCounts records how many stripes key has at each level.
+func (m *marginIndex) setCounts(key placement.KeyID, counts MarginCounts) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for level, entries := range m.levels {
-		switch _, isPresent := entries[key]; {
-		case margin >= maxMargin || level != getMarginLevel(margin):
+		entry := entries[key]
+		m.counts[level] += counts[level] - int(entry.stripeCount)
+		if counts[level] < int(entry.stripeCount) {
+			entry = marginEntry{} // A refresh has succeeded, so the next needs no delay.
+		}
+		switch entry.stripeCount = uint8(counts[level]); {
+		case entry.stripeCount == 0:
 			if delete(entries, key); len(entries) == 0 {
 				m.levels[level] = nil // A map does not shrink.
 			}
 		case entries == nil:
-			m.levels[level] = map[placement.KeyID]marginEntry{key: {}}
-		case !isPresent:
-			entries[key] = marginEntry{}
+			m.levels[level] = map[placement.KeyID]marginEntry{key: entry}
+		default:
+			entries[key] = entry
 		}
 	}
 }
 
-func (m *marginIndex) getCounts() (counts MarginCounts) {
+func (m *marginIndex) getCounts() MarginCounts {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for level, entries := range m.levels {
-		counts[level] = len(entries)
-	}
-	return counts
+	return m.counts
 }
 
-// takeKeys returns up to limit keys of level whose listing delay has passed at uptime.
-func (m *marginIndex) takeKeys(level, limit int, uptime time.Duration) (keys []placement.KeyID) {
+// takeListings returns a listing for up to limit keys of level whose listing delay has passed at uptime.
+func (m *marginIndex) takeListings(level, limit int, uptime time.Duration) (listings []marginListing) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for key, entry := range m.levels[level] {
-		if len(keys) == limit {
+		if len(listings) == limit {
 			break
 		}
 		if entry.listableAt <= uint32(uptime/time.Second) {
+			listings = append(listings, marginListing{key, int(entry.nextStripeIndex)})
 			entry.listableAt = uint32((uptime + minListingDelay<<entry.listingCount) / time.Second)
 			entry.listingCount = min(entry.listingCount+1, maxListingShift)
-			m.levels[level][key], keys = entry, append(keys, key)
+			entry.nextStripeIndex = (entry.nextStripeIndex + 1) % entry.stripeCount
+			m.levels[level][key] = entry
 		}
 	}
-	return keys
+	return listings
 }

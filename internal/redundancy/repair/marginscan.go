@@ -132,16 +132,30 @@ func (s *Scheduler) isMarginOwner(view *View, key placement.KeyID) bool {
 }
 
 func (s *Scheduler) evaluateMargins(ctx context.Context, view *View, keys []placement.KeyID) {
-	step, maxMargin := session{Agent: s.agent, view: view}, GetMaxSpareMargin(view.Members)
-	step.readStripes(ctx, keys, func(index int, stripe *replica.Stripe, isHeld bool) {
-		margin := maxMargin
-		if step.mismatches.checkWrite(sharing.WriteName{Key: keys[index], WriteID: stripe.WriteID}) {
-			margin = -1 // Like an item without a spare, it needs a dealer that restores it.
-		} else if isHeld {
-			margin = step.getSpareHistory(keys[index], stripe).computeMargin(view.Members)
-		}
-		s.margins.index.setMargin(keys[index], margin, maxMargin)
+	step := session{Agent: s.agent, view: view}
+	step.readStripes(ctx, keys, func(index int, stripes []replica.Stripe) {
+		var counts MarginCounts
+		step.visitLowMargins(keys[index], stripes, func(_ sharing.WriteID, level int) { counts[level]++ })
+		s.margins.index.setCounts(keys[index], counts)
 	})
+}
+
+// visitLowMargins calls visit with the level of each of stripes, which are all those of key, whose margin is
+// below that of a new write.
+func (s session) visitLowMargins(
+	key placement.KeyID, stripes []replica.Stripe, visit func(writeID sharing.WriteID, level int),
+) {
+	mismatches := s.mismatches.selectWrites(key, stripes)
+	for index := range stripes {
+		stripe := &stripes[index]
+		margin := -1 // Like an item without a spare, a mismatch needs a dealer that restores it.
+		if !slices.Contains(mismatches, stripe.WriteID) {
+			margin = s.getSpareHistory(key, stripe).computeMargin(s.view.Members)
+		}
+		if margin < GetMaxSpareMargin(s.view.Members) {
+			visit(stripe.WriteID, getMarginLevel(margin))
+		}
+	}
 }
 
 // GetMarginCounts returns the counts of the keys that this member owns. isComplete is false until it
@@ -155,12 +169,24 @@ func (s *Scheduler) GetMarginCounts() (counts MarginCounts, isComplete bool) {
 	return counts, basis.isComplete
 }
 
-// TakeLowMarginKeys returns up to limit keys that [MarginCounts] counts at index level, and omits them
-// from the next calls. It returns none while repair awaits an absent member, whose return may
-// restore the margin.
-func (s *Scheduler) TakeLowMarginKeys(level, limit int) []placement.KeyID {
-	if s.isDelayed() || !s.isMarginBasisCurrent(s.margins.indexed.Load(), s.agent.GetView()) {
+// TakeLowMarginWrites returns up to limit writes of distinct keys that [MarginCounts] counts at index level, and
+// omits those keys from the next calls. It returns none while repair awaits an absent member, whose return
+// may restore the margin.
+func (s *Scheduler) TakeLowMarginWrites(level, limit int) (names []sharing.WriteName) {
+	step := session{Agent: s.agent, view: s.agent.GetView()}
+	if s.isDelayed() || !s.isMarginBasisCurrent(s.margins.indexed.Load(), step.view) {
 		return nil
 	}
-	return s.margins.index.takeKeys(level, limit, s.agent.Replica.GetTime())
+	for _, listing := range s.margins.index.takeListings(level, limit, s.agent.Replica.GetTime()) {
+		var writeIDs []sharing.WriteID
+		step.visitLowMargins(listing.key, s.agent.Replica.ListStripes(listing.key), func(id sharing.WriteID, at int) {
+			if at == level {
+				writeIDs = append(writeIDs, id)
+			}
+		})
+		if len(writeIDs) > 0 {
+			names = append(names, sharing.WriteName{Key: listing.key, WriteID: writeIDs[listing.stripeIndex%len(writeIDs)]})
+		}
+	}
+	return names
 }

@@ -38,8 +38,8 @@ func TestInterruptedMarginScansListEveryKey(t *testing.T) {
 		counts, isComplete := scheduler.GetMarginCounts()
 		require.Equal(t, MarginCounts{1: marginBatchSize}, counts)
 		require.False(t, isComplete)
-		for _, key := range scheduler.TakeLowMarginKeys(1, len(g.names)) {
-			listed[key] = true
+		for _, name := range scheduler.TakeLowMarginWrites(1, len(g.names)) {
+			listed[name.Key] = true
 		}
 	}
 	require.Len(t, listed, len(g.names))

@@ -94,7 +94,7 @@ func (s session) mayContribute(order *Order, attesters placement.MemberSet) bool
 	if s.Replica.HasOrdinaryItem(order.Key, order.WriteID) {
 		return true
 	}
-	stripe, isHeld := s.Replica.GetStripe(order.Key)
+	stripe, isHeld := s.getStripe(stripeID(order.getWriteName()))
 	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&
 		stripe.WriterSpares[position-placement.SlotsPerStripe].Remove(order.Target.Slot) == 0
 }
@@ -109,7 +109,7 @@ func (s session) mayReceive(order *Order) bool {
 	stripeIndex, isHeld := s.Replica.FindVacancy(order.getWriteName())
 	stripe := replica.Stripe{Index: stripeIndex, WriteID: order.WriteID}
 	if !isHeld {
-		stripe, isHeld = s.Replica.GetStripe(order.Key)
+		stripe, isHeld = s.getStripe(stripeID(order.getWriteName()))
 	}
 	return isHeld && stripe.WriteID == order.WriteID && stripe.Index == order.Stripe &&
 		s.getSpareHistory(order.Key, &stripe).getSlots(position-placement.SlotsPerStripe).Remove(order.Target.Slot) == 0

@@ -43,7 +43,7 @@ func TestTargetStoresNoMetadataOfALyingHelper(t *testing.T) {
 		// The last step has no liar.
 		for ; liarIndex <= 3; liarIndex, replyCount = liarIndex+1, 0 {
 			require.False(t, home.Replica.HasItem(write.WriteID), "%s of helper %d", name, liarIndex-1)
-			home.RepairStripes(t.Context(), g.view, []placement.KeyID{write.Key})
+			home.repairStripes(t.Context(), g.view, []stripeID{{Key: write.Key}})
 		}
 		actual, _ := home.Replica.GetItem(write.Key, write.WriteID)
 		require.Equal(t, expected, actual, name)

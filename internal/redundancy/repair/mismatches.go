@@ -2,13 +2,15 @@ package repair
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
-// maxMismatchCount bounds the writes of a [mismatchSet]. Repair reports the others again.
+// maxMismatchCount bounds the keys of a [mismatchSet]. Repair reports the others again.
 const maxMismatchCount = 1 << 16
 
 // mismatchSet holds the writes of which a rebuilt item differed from its digest. A holder can report a
@@ -17,43 +19,52 @@ const maxMismatchCount = 1 << 16
 // zero value is empty. It is safe for concurrent use.
 type mismatchSet struct {
 	mutex    sync.Mutex
-	writeIDs map[placement.KeyID]sharing.WriteID
+	writeIDs map[placement.KeyID][]sharing.WriteID
 }
 
 // setMismatch reports whether it has changed the set.
 func (m *mismatchSet) setMismatch(name sharing.WriteName, hasMismatch bool) (isChanged bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	writeID, isPresent := m.writeIDs[name.Key]
-	switch {
-	case !hasMismatch:
-		delete(m.writeIDs, name.Key)
-		return isPresent
-	case isPresent && writeID == name.WriteID, !isPresent && len(m.writeIDs) >= maxMismatchCount:
+	writeIDs := m.writeIDs[name.Key]
+	switch isPresent := slices.Contains(writeIDs, name.WriteID); {
+	case isPresent == hasMismatch, len(writeIDs) == 0 && len(m.writeIDs) >= maxMismatchCount:
 		return false
+	case isPresent:
+		m.removeWrites(name.Key, func(writeID sharing.WriteID) bool { return writeID == name.WriteID })
 	case m.writeIDs == nil:
-		m.writeIDs = map[placement.KeyID]sharing.WriteID{}
+		m.writeIDs = map[placement.KeyID][]sharing.WriteID{name.Key: {name.WriteID}}
+	default:
+		m.writeIDs[name.Key] = append(writeIDs, name.WriteID)
 	}
-	m.writeIDs[name.Key] = name.WriteID
 	return true
 }
 
-// checkWrite reports whether the set has name, which is the current write of its key, and forgets any other.
-func (m *mismatchSet) checkWrite(name sharing.WriteName) (hasMismatch bool) {
+// removeWrites needs m.mutex, and a key that the set has.
+func (m *mismatchSet) removeWrites(key placement.KeyID, isRemoved func(sharing.WriteID) bool) {
+	if m.writeIDs[key] = slices.DeleteFunc(m.writeIDs[key], isRemoved); len(m.writeIDs[key]) == 0 {
+		delete(m.writeIDs, key)
+	}
+}
+
+// selectWrites returns the writes of stripes, which are all those of key, that the set has. It forgets any other.
+func (m *mismatchSet) selectWrites(key placement.KeyID, stripes []replica.Stripe) []sharing.WriteID {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	writeID, isPresent := m.writeIDs[name.Key]
-	if writeID != name.WriteID {
-		delete(m.writeIDs, name.Key)
+	if len(m.writeIDs[key]) == 0 {
+		return nil
 	}
-	return isPresent && writeID == name.WriteID
+	m.removeWrites(key, func(writeID sharing.WriteID) bool {
+		return stripeID{Key: key, WriteID: writeID}.selectStripe(stripes) == nil
+	})
+	return slices.Clone(m.writeIDs[key])
 }
 
 // retainKeys removes the keys for which isRetained is false.
 func (m *mismatchSet) retainKeys(isRetained func(placement.KeyID) bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	maps.DeleteFunc(m.writeIDs, func(key placement.KeyID, _ sharing.WriteID) bool { return !isRetained(key) })
+	maps.DeleteFunc(m.writeIDs, func(key placement.KeyID, _ []sharing.WriteID) bool { return !isRetained(key) })
 }
 
 // recordMismatches has the spare margin of each stripe evaluated again whose orders began or ceased to fail their digest.

@@ -40,7 +40,7 @@ func TestStalledClaimLeavesTimeForTheOrderOfAHome(t *testing.T) {
 			require.NoError(t, target.Replica.RemoveItem(name.Key, name.WriteID))
 			ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 			startedAt := time.Now()
-			target.RepairStripes(ctx, g.view, []placement.KeyID{g.names[0].Key, name.Key})
+			target.repairStripes(ctx, g.view, []stripeID{{Key: g.names[0].Key}, {Key: name.Key}})
 			cancel()
 			require.Positive(t, time.Since(startedAt), "no claim stalled")
 			require.True(t, target.Replica.HasItem(name.WriteID))
@@ -57,7 +57,7 @@ func planLargeRepair(t *testing.T) (*surveyGroup, session, []*stripeTask) {
 	name := g.names[0]
 	require.NoError(t, g.agents[placement.GetPositions(name.Key, 0)[0]].Replica.RemoveItem(name.Key, name.WriteID))
 	step := session{Agent: g.agents[0], view: g.view, wireBytes: new(atomic.Int64)}
-	_, tasks := step.planStripes(t.Context(), []placement.KeyID{name.Key})
+	_, tasks := step.planStripes(t.Context(), []stripeID{{Key: name.Key}})
 	require.Len(t, tasks, 1)
 	return g, step, tasks
 }
@@ -102,7 +102,7 @@ func TestOverduePendingWriteKeepsItsOrderWithFourHelpers(t *testing.T) {
 		for slot := range sharing.AllSlots.Remove(0).Remove(4).All() {
 			status.Holdings[positions[slot]] = Holding{HasItem: true, Slot: slot}
 		}
-		step := session{Agent: g.agents[0], view: g.view, isOverdue: func(placement.KeyID) bool { return isOverdue }}
+		step := session{Agent: g.agents[0], view: g.view, isOverdue: func(stripeID) bool { return isOverdue }}
 		require.Len(t, step.planPendingWrite(write, status).plan.Orders, expectedCount, "overdue: %t", isOverdue)
 	}
 }
@@ -114,7 +114,7 @@ func TestProgressRestartsThePostponement(t *testing.T) {
 	for range maxPostponementCount {
 		keys.finishStep(finding, time.Now())
 	}
-	require.True(t, keys.isOverdue(finding.Key))
+	require.True(t, keys.isOverdue(finding.getID()))
 	keys.finishStep(&Finding{HasProgressed: true}, time.Now())
-	require.False(t, keys.isOverdue(finding.Key))
+	require.False(t, keys.isOverdue(finding.getID()))
 }

@@ -22,7 +22,7 @@ const (
 	maxReportedByteCount = placement.GroupSize * maxContributionBytes
 )
 
-// stripeTask is the work for one key in one step.
+// stripeTask is the work for one stripe in one step.
 type stripeTask struct {
 	status  taskStatus
 	plan    Plan
@@ -66,16 +66,21 @@ func (s session) takeInventory(ctx context.Context, names *memberBatches[sharing
 	return holdings, answered | omitted
 }
 
-// planStripes returns a finding for each key, and a task for each that has work.
-func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findings []Finding, tasks []*stripeTask) {
-	findings = make([]Finding, len(keys))
+// planStripes returns a finding for each of ids, and a task for each that has work.
+func (s session) planStripes(ctx context.Context, ids []stripeID) (findings []Finding, tasks []*stripeTask) {
+	findings, keys := make([]Finding, len(ids)), listStripeKeys(ids)
 	names := newMemberBatches[sharing.WriteName](s, len(keys))
 	held := make([]stripeTask, 0, len(keys))
-	s.readStripes(ctx, keys, func(index int, stripe *replica.Stripe, isHeld bool) {
-		key := keys[index]
-		if findings[index] = (Finding{Key: key, IsComplete: !isHeld}); isHeld {
-			findings[index].IsUnverified = true // Until the inventory succeeds.
-			task := stripeTask{finding: &findings[index], status: taskStatus{
+	s.readStripes(ctx, keys, func(index int, stripes []replica.Stripe) {
+		key, stripe, finding := keys[index], ids[index].selectStripe(stripes), &findings[index]
+		*finding = Finding{subject: subject{stripeID: ids[index], isResolved: true}, IsComplete: stripe == nil}
+		if ids[index].isLatest() {
+			finding.retained = appendRetainedStripes(nil, key, stripes)
+		}
+		if stripe != nil {
+			finding.resolvedWriteID, finding.isRetained = stripe.WriteID, stripe.IsReplaced
+			finding.IsUnverified = true // Until the inventory succeeds.
+			task := stripeTask{finding: finding, status: taskStatus{
 				Key: key, Stripe: *stripe, Positions: placement.GetPositions(key, s.Self.Group),
 			}}
 			task.status.Asked = s.chooseInventoryMembers(key, stripe)
@@ -112,9 +117,9 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 		if status.Isolated = 0; status.Stripe.IsHandoff {
 			status.Isolated = s.findIsolatedMembers()
 		}
-		status.IsOverdue = s.isOverdue != nil && s.isOverdue(status.Key)
+		status.IsOverdue = s.isOverdue != nil && s.isOverdue(task.finding.getID())
 		task.plan = PlanRepair(status, binary.BigEndian.Uint32(preference[:])+uint32(index))
-		*task.finding = newFinding(status, &task.plan, s.unready)
+		*task.finding = newFinding(task.finding.subject, status, &task.plan, s.unready)
 		if task.finding.IsOwned = s.isOwner(s.view, status.Key, &status.Positions); !task.finding.IsComplete {
 			tasks = append(tasks, task)
 		}
@@ -122,17 +127,12 @@ func (s session) planStripes(ctx context.Context, keys []placement.KeyID) (findi
 	return findings, s.removeSupersededTasks(ctx, tasks)
 }
 
-// RepairStripes performs one step for each of keys. It returns their findings,
-// and the number of bytes that it moved between nodes.
-func (a *Agent) RepairStripes(ctx context.Context, view *View, keys []placement.KeyID) (findings []Finding, byteCount int) {
-	return session{Agent: a, view: view}.repairStripes(ctx, keys, true)
-}
-
-// repairStripes also returns whole handoff stripes if mayReturn is true.
-func (s session) repairStripes(ctx context.Context, keys []placement.KeyID, mayReturn bool) (findings []Finding, byteCount int) {
-	s.wireBytes = new(atomic.Int64)
-	findings, tasks := s.planStripes(ctx, keys)
-	byteCount = s.executePlans(ctx, tasks, mayReturn)
+// repairStripes performs one step for each of ids, which includes the return of a whole handoff stripe. It
+// returns their findings, and the number of bytes that it moved between nodes.
+func (a *Agent) repairStripes(ctx context.Context, view *View, ids []stripeID) (findings []Finding, byteCount int) {
+	s := session{Agent: a, view: view, wireBytes: new(atomic.Int64)}
+	findings, tasks := s.planStripes(ctx, ids)
+	byteCount = s.executePlans(ctx, tasks, true)
 	return findings, byteCount + int(s.wireBytes.Load())
 }
 

@@ -52,7 +52,7 @@ func (g *surveyGroup) repairPendingWrites(
 }
 
 func inspectStripe(ctx context.Context, agent *Agent, key placement.KeyID) *Finding {
-	findings, _ := session{Agent: agent, view: agent.GetView()}.planStripes(ctx, []placement.KeyID{key})
+	findings, _ := session{Agent: agent, view: agent.GetView()}.planStripes(ctx, []stripeID{{Key: key}})
 	return &findings[0]
 }
 

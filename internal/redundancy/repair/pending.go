@@ -62,7 +62,7 @@ func (s *Scheduler) inspectPendingWrites(ctx context.Context, state *groupState)
 	}
 	inspection, previous := &pendingInspection{epoch: p.epoch}, p.inspection.Load()
 	step := session{Agent: s.agent, view: state.view, unready: state.unready, wireBytes: new(atomic.Int64)}
-	step.isOverdue = func(placement.KeyID) bool { return previous != nil && previous.backlog.StripeCount > 0 }
+	step.isOverdue = func(stripeID) bool { return previous != nil && previous.backlog.StripeCount > 0 }
 	for chunk := range slices.Chunk(writes, maxBatchSize) {
 		s.repairPendingWrites(ctx, step, chunk, &inspection.backlog)
 	}
@@ -127,7 +127,7 @@ func (s session) planPendingWrite(write *replica.PendingWrite, status *StripeSta
 	for spare := range status.Stripe.WriterSpares {
 		status.Stripe.WriterSpares[spare] = sharing.AllSlots
 	}
-	status.IsOverdue = s.isOverdue != nil && s.isOverdue(write.Key)
+	status.IsOverdue = s.isOverdue != nil && s.isOverdue(stripeID(write.WriteName))
 	plan := PlanRepair(status, uint32(s.Runtime.Uint64()))
 	if plan.Available == sharing.AllSlots || !write.IsAccepted && !sharing.IsDecodable(int(write.StripeIndex), plan.Available|plan.Unknown) {
 		return nil
@@ -145,7 +145,7 @@ func (s session) planPendingWrite(write *replica.PendingWrite, status *StripeSta
 	}
 	return &stripeTask{
 		status: taskStatus{Key: write.Key, Stripe: status.Stripe}, plan: plan, isAccepted: write.IsAccepted,
-		finding: &Finding{Key: write.Key, AwaitingCount: plan.GetMissingCount(), IsOwned: owner == s.Self.Member},
+		finding: &Finding{AwaitingCount: plan.GetMissingCount(), IsOwned: owner == s.Self.Member},
 	}
 }
 

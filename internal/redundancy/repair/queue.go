@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -25,7 +24,13 @@ const (
 	maxPriority       priority = 3
 )
 
-func getPriority(missingCount int) priority { return min(priority(missingCount), maxPriority) }
+// getPriority ranks the stripe of a retained write like a latest one that lacks one item less.
+func getPriority(missingCount int, isRetained bool) priority {
+	if isRetained {
+		missingCount = max(missingCount-1, 0)
+	}
+	return min(priority(missingCount), maxPriority)
+}
 
 // entryState tells which list of a [queue] schedules an entry.
 type entryState uint8
@@ -39,18 +44,21 @@ const (
 	entryParked
 )
 
-// queue holds the keys with incomplete stripes, those with the most missing items first. It holds no
+// queue holds the incomplete stripes, those with the most missing items first. It holds no
 // plan and no key material, and so outlives epochs. It is safe for concurrent use.
+//
+// The entry of a key's latest write stands for all its writes until a step has read the record. That step
+// queues the retained ones, and so does each step that finds another latest write than the previous.
 type queue struct {
 	mutex   sync.Mutex
-	entries map[placement.KeyID]queueEntry
+	entries map[stripeID]queueEntry
 	// A key stays in a list after its entry has moved to another state or priority, and is then skipped.
-	ready [maxPriority + 1][]placement.KeyID
+	ready [maxPriority + 1][]stripeID
 	// delayed holds the keys to retry, by backoff; each list is in order of time.
 	delayed [maxRetryShift + 1][]delayedKey
-	parked  []placement.KeyID
-	// undecodable holds the keys that totals.UndecodableCount counts.
-	undecodable map[placement.KeyID]struct{}
+	parked  []stripeID
+	// undecodable holds the keys that totals.UndecodableCount or totals.UndecodableRetainedCount counts.
+	undecodable map[stripeID]struct{}
 	totals      Backlog
 }
 
@@ -63,20 +71,22 @@ type queueEntry struct {
 	postponementCount uint8
 	// isRequeued is true if the key was added again during its step.
 	isRequeued bool
+	// writeTag is the [Finding.getWriteTag] of the last step, or 0 if the retained writes need an inspection.
+	writeTag uint32
 }
 
 type delayedKey struct {
-	key     placement.KeyID
+	key     stripeID
 	retryAt time.Time
 }
 
 // setCounts replaces the counts of entry, which the caller must store under key. A new entry needs isListed.
-func (q *queue) setCounts(key placement.KeyID, entry *queueEntry, counts stripeCounts) {
+func (q *queue) setCounts(key stripeID, entry *queueEntry, counts stripeCounts) {
 	q.totals.addStripe(entry.stripeCounts, -1)
 	q.totals.addStripe(counts, 1)
 	switch {
 	case counts.isUndecodable && q.undecodable == nil:
-		q.undecodable = map[placement.KeyID]struct{}{key: {}}
+		q.undecodable = map[stripeID]struct{}{key: {}}
 	case counts.isUndecodable:
 		q.undecodable[key] = struct{}{}
 	case entry.isUndecodable:
@@ -86,25 +96,25 @@ func (q *queue) setCounts(key placement.KeyID, entry *queueEntry, counts stripeC
 }
 
 // getEntry returns the entry of key, or else a new one that no count includes.
-func (q *queue) getEntry(key placement.KeyID) (entry queueEntry, isPresent bool) {
+func (q *queue) getEntry(key stripeID) (entry queueEntry, isPresent bool) {
 	if entry, isPresent = q.entries[key]; isPresent {
 		return entry, true
 	}
 	if q.entries == nil {
-		q.entries = map[placement.KeyID]queueEntry{}
+		q.entries = map[stripeID]queueEntry{}
 	}
 	return queueEntry{stripeCounts: stripeCounts{isListed: true}, state: entryParked}, false
 }
 
 // markReady stores entry as ready.
-func (q *queue) markReady(key placement.KeyID, entry queueEntry) {
+func (q *queue) markReady(key stripeID, entry queueEntry) {
 	entry.state, entry.isRequeued = entryReady, false
 	q.entries[key], q.ready[entry.priority] = entry, append(q.ready[entry.priority], key)
 }
 
 // requestStep stores entry so that key gets a step that starts later, with at least minPriority. It does
 // not shorten a backoff unless it raises the priority.
-func (q *queue) requestStep(key placement.KeyID, entry queueEntry, minPriority priority) {
+func (q *queue) requestStep(key stripeID, entry queueEntry, minPriority priority) {
 	isRaised := minPriority > entry.priority
 	entry.priority, entry.isRequeued = max(entry.priority, minPriority), entry.state == entryTaken
 	if entry.state == entryParked || isRaised && entry.state != entryTaken {
@@ -118,18 +128,22 @@ func (q *queue) requestStep(key placement.KeyID, entry queueEntry, minPriority p
 func (q *queue) addKey(finding *Finding) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	entry, _ := q.getEntry(finding.Key)
+	entry, _ := q.getEntry(finding.getID())
 	counts := newStripeCounts(finding)
 	counts.missingShareCount = max(counts.missingShareCount, entry.missingShareCount)
-	q.setCounts(finding.Key, &entry, counts)
-	entry.failureCount = 0
-	q.requestStep(finding.Key, entry, getPriority(max(finding.MissingCount, finding.MissingShareCount)))
+	q.setCounts(finding.getID(), &entry, counts)
+	entry.failureCount, entry.writeTag = 0, 0
+	q.requestStep(finding.getID(), entry, getPriority(max(finding.MissingCount, finding.MissingShareCount), finding.isRetained))
 }
 
 // addUnconfirmedKey queues key without changing the counts of incomplete stripes.
-func (q *queue) addUnconfirmedKey(key placement.KeyID) {
+func (q *queue) addUnconfirmedKey(key stripeID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.requestInspection(key)
+}
+
+func (q *queue) requestInspection(key stripeID) {
 	entry, _ := q.getEntry(key)
 	if entry.isListed {
 		q.setCounts(key, &entry, stripeCounts{isUnconfirmed: true})
@@ -141,7 +155,7 @@ func (q *queue) addUnconfirmedKey(key placement.KeyID) {
 func (q *queue) resumeKeys() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	resumeKey := func(key placement.KeyID) {
+	resumeKey := func(key stripeID) {
 		if entry := q.entries[key]; entry.state == entryParked || entry.state == entryDelayed {
 			q.markReady(key, entry)
 		}
@@ -184,7 +198,7 @@ func (q *queue) releaseRetries(now time.Time) {
 }
 
 // findReadyKey returns the next ready key of level, and leaves it at the start of its list.
-func (q *queue) findReadyKey(level priority) (key placement.KeyID, entry queueEntry, isFound bool) {
+func (q *queue) findReadyKey(level priority) (key stripeID, entry queueEntry, isFound bool) {
 	for ; len(q.ready[level]) > 0; q.ready[level] = q.ready[level][1:] {
 		key = q.ready[level][0]
 		if entry, isFound = q.entries[key]; isFound && entry.state == entryReady && entry.priority == level {
@@ -219,7 +233,7 @@ func (q *queue) estimateReadyCount() (keyCount int) {
 }
 
 // takeKeys returns up to limit keys, each of which must be passed to finishStep.
-func (q *queue) takeKeys(now time.Time, limit int) (keys []placement.KeyID) {
+func (q *queue) takeKeys(now time.Time, limit int) (keys []stripeID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.releaseRetries(now)
@@ -237,7 +251,7 @@ func (q *queue) takeKeys(now time.Time, limit int) (keys []placement.KeyID) {
 
 // takeListedKeys is takeKeys for the keys of a scan, which it overwrites. It omits and requeues those that are
 // in a step. hasQueuedKeys is true if one of the others was queued, and so may differ from the survey.
-func (q *queue) takeListedKeys(listed []placement.KeyID) (keys []placement.KeyID, hasQueuedKeys bool) {
+func (q *queue) takeListedKeys(listed []stripeID) (keys []stripeID, hasQueuedKeys bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	keys = listed[:0]
@@ -258,8 +272,15 @@ func (q *queue) takeListedKeys(listed []placement.KeyID) (keys []placement.KeyID
 func (q *queue) finishStep(finding *Finding, now time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	key := finding.Key
+	key := finding.getID()
 	entry, _ := q.getEntry(key)
+	if tag := finding.getWriteTag(); tag != 0 && tag != entry.writeTag && !entry.isRequeued {
+		// A scan inspects the retained writes of its keys by itself.
+		for index := 0; index < len(finding.retained) && !entry.isListed; index++ {
+			q.requestInspection(finding.retained[index])
+		}
+		entry.writeTag = tag
+	}
 	if finding.HasProgressed {
 		entry.postponementCount = 0
 	} else if finding.hasPostponedOrder {
@@ -268,7 +289,7 @@ func (q *queue) finishStep(finding *Finding, now time.Time) {
 	action := finding.chooseAction()
 	switch {
 	case entry.isRequeued:
-		entry.priority = max(entry.priority, getPriority(finding.MissingCount))
+		entry.priority = max(entry.priority, finding.getPriority())
 		q.markReady(key, entry)
 		return
 	case action == actionRemove:
@@ -283,7 +304,7 @@ func (q *queue) finishStep(finding *Finding, now time.Time) {
 		(action != actionRetry || shift < maxRetryShift)
 	q.setCounts(key, &entry, counts)
 	// An incomplete inventory, as at the end of an epoch, does not show that a stripe has regained an item.
-	if level := getPriority(finding.MissingCount); level > entry.priority || !finding.IsUnverified {
+	if level := finding.getPriority(); level > entry.priority || !finding.IsUnverified {
 		entry.priority = level
 	}
 	switch entry.failureCount = 0; action {
@@ -299,14 +320,14 @@ func (q *queue) finishStep(finding *Finding, now time.Time) {
 }
 
 // isOverdue reports whether the next step of key must not postpone an order with 4 helpers.
-func (q *queue) isOverdue(key placement.KeyID) bool {
+func (q *queue) isOverdue(key stripeID) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.entries[key].postponementCount >= maxPostponementCount
 }
 
 // listSuspectedLosses returns, in ascending order, the keys whose last findings exceed the absences.
-func (q *queue) listSuspectedLosses(plannedCount int) (keys []placement.KeyID) {
+func (q *queue) listSuspectedLosses(plannedCount int) (keys []stripeID) {
 	q.mutex.Lock()
 	for key, entry := range q.entries {
 		if exceedsAbsences(int(entry.missingCount), entry.hasUnexplainedLoss, plannedCount) {
@@ -314,19 +335,24 @@ func (q *queue) listSuspectedLosses(plannedCount int) (keys []placement.KeyID) {
 		}
 	}
 	q.mutex.Unlock()
-	slices.SortFunc(keys, func(first, second placement.KeyID) int { return bytes.Compare(first[:], second[:]) })
+	slices.SortFunc(keys, compareStripeIDs)
 	return keys
 }
 
-// listUndecodableKeys returns up to limit keys, in the random order of a map.
+// listUndecodableKeys returns up to limit distinct keys in random order, those of latest writes first.
 func (q *queue) listUndecodableKeys(limit int) (keys []placement.KeyID) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for key := range q.undecodable {
-		if len(keys) >= limit {
-			break
+	isListed := map[placement.KeyID]bool{}
+	for _, isLatest := range []bool{true, false} {
+		for id := range q.undecodable {
+			if len(keys) >= limit {
+				return keys
+			}
+			if id.isLatest() == isLatest && !isListed[id.Key] {
+				keys, isListed[id.Key] = append(keys, id.Key), true
+			}
 		}
-		keys = append(keys, key)
 	}
 	return keys
 }

@@ -43,7 +43,7 @@ func TestScanDoesNotWaitForABlockedCatchUp(t *testing.T) {
 			restarted.Replica, restarted.IsCatchUpBlocked = records, func() bool { return isBlocked }
 			wait := measureScanDelay(startScheduler(t, owner), g.view)
 			require.Equal(t, expectedWait, wait, "blocked: %t", isBlocked)
-			findings, _ := owner.RepairStripes(t.Context(), g.view, []placement.KeyID{g.names[0].Key})
+			findings, _ := owner.repairStripes(t.Context(), g.view, []stripeID{{Key: g.names[0].Key}})
 			require.True(t, findings[0].IsUnverified, "a member that has not caught up answered an inventory of a write")
 		})
 	}

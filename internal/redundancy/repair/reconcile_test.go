@@ -19,6 +19,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
 )
 
+func newSubject(key placement.KeyID) subject { return subject{stripeID: stripeID{Key: key}} }
+
 // slowGroup is a [surveyGroup] in virtual time, whose calls are slow and whose epoch a test can change.
 type slowGroup struct {
 	*surveyGroup
@@ -29,6 +31,8 @@ type slowGroup struct {
 	mutex sync.Mutex
 	// orderedKeys holds the key of each order, in the order of their sending.
 	orderedKeys []placement.KeyID
+	// orderedWrites holds the write IDs of the same orders.
+	orderedWrites []sharing.WriteID
 }
 
 func newSlowGroup(t *testing.T, secretCount int, getLatency func(protocol.Type) time.Duration) *slowGroup {
@@ -64,7 +68,7 @@ func (g *slowGroup) recordOrders(t *testing.T, envelope *Envelope) {
 		t.Error(err)
 	}
 	for _, order := range orders.elements {
-		g.orderedKeys = append(g.orderedKeys, order.Key)
+		g.orderedKeys, g.orderedWrites = append(g.orderedKeys, order.Key), append(g.orderedWrites, order.WriteID)
 	}
 }
 
@@ -215,31 +219,31 @@ func TestSmallBatchDoesNotWaitForLargeOnes(t *testing.T) {
 func TestQueuedKeyKeepsItsPriorityAfterAnInterruptedStep(t *testing.T) {
 	var keys queue
 	minor, major, now := placement.KeyID{1}, placement.KeyID{2}, time.Now()
-	keys.addKey(&Finding{Key: minor, MissingCount: 1})
-	keys.addKey(&Finding{Key: major, MissingCount: 1})
-	keys.addKey(&Finding{Key: major, MissingCount: 2})
-	require.Equal(t, []placement.KeyID{major}, keys.takeKeys(now, 1))
-	keys.finishStep(&Finding{Key: major, IsUnverified: true}, now)
+	keys.addKey(&Finding{subject: newSubject(minor), MissingCount: 1})
+	keys.addKey(&Finding{subject: newSubject(major), MissingCount: 1})
+	keys.addKey(&Finding{subject: newSubject(major), MissingCount: 2})
+	require.Equal(t, []placement.KeyID{major}, listStripeKeys(keys.takeKeys(now, 1)))
+	keys.finishStep(&Finding{subject: newSubject(major), IsUnverified: true}, now)
 	keys.resumeKeys()
-	require.Equal(t, []placement.KeyID{major, minor}, keys.takeKeys(now, 10), "each key is taken once")
+	require.Equal(t, []placement.KeyID{major, minor}, listStripeKeys(keys.takeKeys(now, 10)), "each key is taken once")
 }
 
 func TestScanLeavesAKeyToTheStepThatHasIt(t *testing.T) {
 	var keys queue
 	key, now := placement.KeyID{1}, time.Now()
-	taken, hasQueuedKeys := keys.takeListedKeys([]placement.KeyID{key})
+	taken, hasQueuedKeys := keys.takeListedKeys([]stripeID{{Key: key}})
 	require.Len(t, taken, 1)
 	require.False(t, hasQueuedKeys)
 	require.Equal(t, Backlog{}, keys.getBacklog())
 
-	taken, _ = keys.takeListedKeys([]placement.KeyID{key})
+	taken, _ = keys.takeListedKeys([]stripeID{{Key: key}})
 	require.Empty(t, taken)
-	keys.finishStep(&Finding{Key: key, IsComplete: true}, now)
+	keys.finishStep(&Finding{subject: newSubject(key), IsComplete: true}, now)
 	require.Equal(t, Backlog{UnverifiedCount: 1}, keys.getBacklog(), "the step began before the second scan")
 
-	_, hasQueuedKeys = keys.takeListedKeys([]placement.KeyID{key})
+	_, hasQueuedKeys = keys.takeListedKeys([]stripeID{{Key: key}})
 	require.True(t, hasQueuedKeys)
-	keys.finishStep(&Finding{Key: key, IsComplete: true}, now)
+	keys.finishStep(&Finding{subject: newSubject(key), IsComplete: true}, now)
 	require.Equal(t, Backlog{}, keys.getBacklog())
 	require.Empty(t, keys.takeKeys(now, 1))
 }

@@ -76,7 +76,7 @@ func (g *handoffGroup) getOwner() *Agent {
 // attemptReturns runs the steps of one minute on the owner.
 func (g *handoffGroup) attemptReturns(ctx context.Context) {
 	for step := 0; step < 15 && !g.isEnded; step++ {
-		g.getOwner().RepairStripes(ctx, g.view, []placement.KeyID{g.key})
+		g.getOwner().repairStripes(ctx, g.view, []stripeID{{Key: g.key}})
 		time.Sleep(4 * time.Second)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
 // A return costs the cluster as much as a write, and a site that comes back is
@@ -32,16 +33,20 @@ func (s *Scheduler) returnQueuedStripes(ctx context.Context, _ *groupState) {
 		startedAt := s.runtime.GetTime()
 		stepContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 		s.agent.RunAll(len(keys), func(index int) {
-			if !s.agent.CanReturn(keys[index]) {
-				s.agent.AddReturnSpares(stepContext, keys[index])
+			if !s.agent.canReturn(keys[index]) {
+				s.agent.addReturnSpares(stepContext, keys[index])
 			}
 		})
-		findings, byteCount := s.agent.RepairStripes(stepContext, view, keys)
+		findings, byteCount := s.agent.repairStripes(stepContext, view, keys)
 		cancel()
 		for index := range findings {
 			finding := &findings[index]
 			if !finding.IsComplete && !finding.AwaitsReturn {
-				s.queue.addKey(finding)
+				damaged := *finding
+				if !damaged.isRetained {
+					damaged.WriteID = sharing.WriteID{}
+				}
+				s.queue.addKey(&damaged)
 				finding.IsComplete = true
 			}
 			s.returns.finishStep(finding, s.runtime.GetTime())
@@ -57,7 +62,7 @@ func (s *Scheduler) returnQueuedStripes(ctx context.Context, _ *groupState) {
 func (s *Scheduler) takeReturnableKeys(
 	view *View,
 	groups map[placement.GroupID]groupReachability,
-) (keys, unreachable []placement.KeyID) {
+) (keys, unreachable []stripeID) {
 	now := s.runtime.GetTime()
 	for view != nil && len(keys)+len(unreachable) < returnBatchSize {
 		taken := s.returns.takeKeys(now, returnBatchSize-len(keys)-len(unreachable))
@@ -65,16 +70,16 @@ func (s *Scheduler) takeReturnableKeys(
 			break
 		}
 		for _, key := range taken {
-			if s.agent.CanReturn(key) || s.mayUseSpares(key, groups, now) {
+			if s.agent.canReturn(key) || s.mayUseSpares(key, groups, now) {
 				keys = append(keys, key)
 				continue
 			}
 			// Any member that inspects a stripe queues it. Only its owner keeps it, and so counts it.
-			isOwned := s.agent.isOwner(view, key, new(placement.GetPositions(key, s.agent.Self.Group)))
-			if stripe, _ := s.agent.Replica.GetStripe(key); isOwned && groups[stripe.PrimaryGroup].isOfferDue(now) {
+			isOwned := s.agent.isOwner(view, key.Key, new(placement.GetPositions(key.Key, s.agent.Self.Group)))
+			if stripe, _ := s.agent.getStripe(key); isOwned && groups[stripe.PrimaryGroup].isOfferDue(now) {
 				unreachable = append(unreachable, key)
 			} else {
-				s.returns.finishStep(&Finding{Key: key, IsComplete: !isOwned}, now)
+				s.returns.finishStep(&Finding{subject: subject{stripeID: key}, IsComplete: !isOwned}, now)
 			}
 		}
 	}
@@ -95,11 +100,11 @@ const minReturnSpareDelay = 10 * time.Second
 // mayUseSpares reports whether the primary group of key is active, and has lacked the same
 // members for as long as its own repair would wait for them.
 func (s *Scheduler) mayUseSpares(
-	key placement.KeyID,
+	key stripeID,
 	groups map[placement.GroupID]groupReachability,
 	now time.Time,
 ) bool {
-	stripe, _ := s.agent.Replica.GetStripe(key)
+	stripe, _ := s.agent.getStripe(key)
 	members, known := s.agent.findReachableMembers(stripe.PrimaryGroup), groups[stripe.PrimaryGroup]
 	if known.members != members {
 		known = groupReachability{members: members, since: now}

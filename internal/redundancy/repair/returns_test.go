@@ -30,7 +30,7 @@ func TestOnlyTheOwnerCountsAStripeThatCannotReturn(t *testing.T) {
 	}
 	for _, agent := range g.agents {
 		scheduler := newTestScheduler(agent)
-		scheduler.returns.addKey(&Finding{Key: key})
+		scheduler.returns.addKey(&Finding{subject: newSubject(key)})
 		keys, unreachable := scheduler.takeReturnableKeys(g.view, map[placement.GroupID]groupReachability{})
 		require.Empty(t, keys)
 		scheduler.offerReturns(t.Context(), g.view, map[placement.GroupID]groupReachability{}, unreachable)
@@ -43,7 +43,7 @@ func TestOnlyTheOwnerRepeatsBallotsForAnUndecodableHandoff(t *testing.T) {
 	g := newSurveyGroup(t)
 	for isOwned, expectedCount := range map[bool]int{false: 0, true: 1} {
 		scheduler := newTestScheduler(g.agents[0])
-		finding := Finding{Key: g.names[0].Key, IsHandoff: true, IsUndecodable: true, IsOwned: isOwned}
+		finding := Finding{subject: newSubject(g.names[0].Key), IsHandoff: true, IsUndecodable: true, IsOwned: isOwned}
 		scheduler.finishSteps(new(groupState), []Finding{finding})
 		require.Len(t, scheduler.returns.takeKeys(time.Now(), 1), expectedCount, "owned: %t", isOwned)
 	}
@@ -71,7 +71,7 @@ func (g *handoffGroup) runSchedulers(ctx context.Context) (returnCount int) {
 		scheduler.budget.limiter.SetLimit(rate.Inf)
 		schedulers = append(schedulers, scheduler)
 	}
-	schedulers[g.getOwner().Self.Member].returns.addKey(&Finding{Key: g.key})
+	schedulers[g.getOwner().Self.Member].returns.addKey(&Finding{subject: newSubject(g.key)})
 	rpc.RunAll(len(schedulers), func(index int) { schedulers[index].runReturns(ctx) })
 	for _, scheduler := range schedulers {
 		returnCount += scheduler.returns.getBacklog().StripeCount
@@ -112,7 +112,7 @@ func TestReturnWithoutAnUnusedSpareRequestsARenewal(t *testing.T) {
 			require.False(t, g.isEnded)
 			scheduler := newTestScheduler(g.getOwner())
 			scheduler.evaluateMargins(t.Context(), g.view, []placement.KeyID{g.key})
-			require.Equal(t, isListed, len(scheduler.margins.index.takeKeys(0, 1, 0)) == 1, "%d dead homes", deadCount)
+			require.Equal(t, isListed, len(scheduler.margins.index.takeListings(0, 1, 0)) == 1, "%d dead homes", deadCount)
 		})
 	}
 }
@@ -129,7 +129,7 @@ func TestReturnDoesNotWaitForAMoveToAHomeWithAFullDisk(t *testing.T) {
 
 		scheduler := newTestScheduler(g.getOwner())
 		scheduler.budget.limiter.SetLimit(rate.Inf)
-		scheduler.queue.addKey(&Finding{Key: g.key})
+		scheduler.queue.addKey(&Finding{subject: newSubject(g.key)})
 		state := &groupState{view: g.view}
 		scheduler.runStep(t.Context(), state)
 		require.Equal(t, 1, scheduler.queue.getBacklog().ItemCount, "the move to the home stays queued until the return")

@@ -51,6 +51,13 @@ type scan struct {
 	// isExhausted is true once the cursor has returned its last key. stepCount counts the steps in progress.
 	isExhausted bool
 	stepCount   int
+	// retainedKeys holds the inspected keys that have stripes of retained writes. Those follow all latest ones.
+	retainedKeys []retainedKey
+}
+
+type retainedKey struct {
+	key         placement.KeyID
+	stripeCount uint8
 }
 
 // scanProgress is the state of the scans of one life.
@@ -200,13 +207,13 @@ func (s *Scheduler) updateComparison(ctx context.Context, view *View) *recordCom
 func (s *scan) hasKeys() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.isExhausted
+	return !s.isExhausted || len(s.retainedKeys) > 0
 }
 
 func (s *scan) isFinished() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isExhausted && s.stepCount == 0
+	return s.isExhausted && len(s.retainedKeys) == 0 && s.stepCount == 0
 }
 
 // isRunnable reports whether s has keys for a step in state. A parked key needs a second inventory, so
@@ -217,17 +224,53 @@ func (s *scan) isRunnable(state *groupState, now time.Time) bool {
 	return s.hasKeys() && (!isSampled || s.hasMultiLossStripes())
 }
 
-// takeKeys returns the keys of one step, which must end with a call of endStep.
-func (s *scan) takeKeys(minKeyCount int) []placement.KeyID {
+// takeStripes returns the stripes of one step, which must end with a call of endStep.
+func (s *scan) takeStripes(ctx context.Context, step session, minStripeCount int) []stripeID {
+	size := max(s.size.getKeyCount(), minStripeCount)
 	s.mutex.Lock()
 	s.stepCount++
+	isExhausted := s.isExhausted
 	s.mutex.Unlock()
-	size := max(s.size.getKeyCount(), minKeyCount)
+	if isExhausted {
+		return s.takeRetainedStripes(ctx, step, size)
+	}
 	keys := s.cursor.takeKeys(size)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isExhausted = s.isExhausted || len(keys) < size
-	return keys
+	return listLatestStripes(keys)
+}
+
+// takeRetainedStripes returns the stripes of the next keys that had at most size at their inspection, or of one key.
+func (s *scan) takeRetainedStripes(ctx context.Context, step session, size int) []stripeID {
+	s.mutex.Lock()
+	keyCount := 0
+	for stripeCount := 0; keyCount < len(s.retainedKeys); keyCount++ {
+		if stripeCount += int(s.retainedKeys[keyCount].stripeCount); stripeCount > size && keyCount > 0 {
+			break
+		}
+	}
+	taken := s.retainedKeys[:keyCount]
+	if s.retainedKeys = s.retainedKeys[keyCount:]; len(s.retainedKeys) == 0 {
+		s.retainedKeys = nil
+	}
+	s.mutex.Unlock()
+	keys := make([]placement.KeyID, len(taken))
+	for index := range taken {
+		keys[index] = taken[index].key
+	}
+	return step.listRetainedStripes(ctx, keys)
+}
+
+// addRetainedKeys has later steps inspect the retained writes of the keys of findings.
+func (s *scan) addRetainedKeys(findings []Finding) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range findings {
+		if stripeCount := len(findings[index].retained); stripeCount > 0 {
+			s.retainedKeys = append(s.retainedKeys, retainedKey{findings[index].Key, uint8(stripeCount)})
+		}
+	}
 }
 
 func (s *scan) endStep() {
@@ -236,10 +279,10 @@ func (s *scan) endStep() {
 	s.stepCount--
 }
 
-// countLosses adds the findings of tasks to the sample.
+// countLosses adds the findings of the latest writes of tasks to the sample.
 func (s *scan) countLosses(tasks []*stripeTask) {
 	for _, task := range tasks {
-		if finding := task.finding; !finding.IsUndecodable {
+		if finding := task.finding; !finding.IsUndecodable && !finding.isRetained {
 			if s.awaitingCount.Add(int64(finding.AwaitingCount)); finding.MissingCount > 1 {
 				s.multiLossCount.Add(1)
 			}

@@ -83,7 +83,7 @@ func NewScheduler(agent *Agent, getBudget func() Budget, getDelay func(members p
 	return s
 }
 
-// AddKey queues key, whose stripe has lost an item, and ends a hold-off. It does not block. Until the
+// AddKey queues key, of which a stripe has lost an item, and ends a hold-off. It does not block. Until the
 // inspection, the stripe counts as lacking one share besides those of its absent homes.
 func (s *Scheduler) AddKey(key placement.KeyID) {
 	if view := s.agent.GetView(); view != nil {
@@ -91,7 +91,9 @@ func (s *Scheduler) AddKey(key placement.KeyID) {
 	} else {
 		s.agent.members.reportLoss(s.agent.members.getPlannedMembers())
 	}
-	s.queue.addKey(&Finding{Key: key, MissingShareCount: min(1+s.agent.countAbsentShares(key, 0), placement.SharesPerStripe)})
+	finding := newBlankFinding(stripeID{Key: key})
+	finding.MissingShareCount = min(1+s.agent.countAbsentShares(key, 0), placement.SharesPerStripe)
+	s.queue.addKey(finding)
 }
 
 // HandleViewChange has the loop apply the current view at once. It does not block.
@@ -99,6 +101,10 @@ func (s *Scheduler) HandleViewChange() { s.runtime.SendSignal(s.wakeup) }
 
 // HandleCommit queues key if its newly learned stripe needs an inspection. It does not block.
 func (s *Scheduler) HandleCommit(key placement.KeyID, stripe replica.Stripe, isNotice bool) {
+	id := stripeID{Key: key}
+	if stripe.IsReplaced {
+		id.WriteID = stripe.WriteID
+	}
 	if stripe.IsHandoff {
 		s.handoffs.addKey(key)
 	}
@@ -108,15 +114,19 @@ func (s *Scheduler) HandleCommit(key placement.KeyID, stripe replica.Stripe, isN
 		if !s.agent.Replica.HasItem(stripe.WriteID) {
 			lacking = lacking.Add(s.agent.Self.Member)
 		}
-		s.queue.addKey(&Finding{Key: key, MissingShareCount: max(1, s.agent.countAbsentShares(key, lacking))})
+		s.queue.addKey(&Finding{
+			subject:           subject{stripeID: id, isRetained: stripe.IsReplaced},
+			MissingShareCount: max(1, s.agent.countAbsentShares(key, lacking)),
+		})
 	case CommitUnconfirmed:
-		s.queue.addUnconfirmedKey(key)
+		s.queue.addUnconfirmedKey(id)
 	case CommitRegular:
 	}
 }
 
-// ListUndecodableKeys returns up to limit keys of committed writes that [Backlog.UndecodableCount] counts,
-// in random order. Each is from this member's last inventory, which it repeats every few seconds.
+// ListUndecodableKeys returns up to limit keys of committed writes that [Backlog.UndecodableCount] or, after those,
+// [Backlog.UndecodableRetainedCount] counts, in random order.
+// Each is from this member's last inventory, which it repeats every few seconds.
 func (s *Scheduler) ListUndecodableKeys(limit int) []placement.KeyID {
 	return s.queue.listUndecodableKeys(limit)
 }

@@ -24,7 +24,7 @@ type session struct {
 	// wireBytes, if set, accumulates the size of the exchanges with other members.
 	wireBytes *atomic.Int64
 	// isOverdue, if set, returns [StripeStatus.IsOverdue].
-	isOverdue func(placement.KeyID) bool
+	isOverdue func(stripeID) bool
 	// pacer, if set, makes the orders wait for the budget.
 	pacer *orderPacer
 	// contributions, if set, holds the data of the contributions that this member computes.
@@ -72,23 +72,6 @@ func (s session) readItems(
 			names[index] = getName(start + index)
 		}
 		s.Replica.ReadItems(names[:end-start], func(index int, item *register.Item) { visit(start+index, item) })
-	})
-}
-
-// readStripes calls visit, in the order of keys, with the result of [replica.Replica.GetStripe] for each.
-func (s session) readStripes(
-	ctx context.Context, keys []placement.KeyID, visit func(index int, stripe *replica.Stripe, isHeld bool),
-) {
-	getName := func(index int) sharing.WriteName { return sharing.WriteName{Key: keys[index]} }
-	s.readAhead(ctx, replica.TableRecords, len(keys), getName)
-	stripes, areHeld := make([]replica.Stripe, min(len(keys), readChunkSize)), [readChunkSize]bool{}
-	s.runEachChunk(len(keys), func(start, end int) {
-		s.Replica.ReadStripes(keys[start:end], func(index int, stripe replica.Stripe, isHeld bool) {
-			stripes[index], areHeld[index] = stripe, isHeld
-		})
-		for index := range end - start {
-			visit(start+index, &stripes[index], areHeld[index])
-		}
 	})
 }
 

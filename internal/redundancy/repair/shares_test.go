@@ -50,7 +50,7 @@ func TestStripeWithoutAnInventoryCountsAsNeitherWholeNorMissing(t *testing.T) {
 		t.Fatal("the scan is incomplete with an empty queue")
 	}
 	scheduler.queue.addKey(inspectStripe(t.Context(), agent, layout.Key))
-	scheduler.queue.addUnconfirmedKey(layout.Key)
+	scheduler.queue.addUnconfirmedKey(stripeID{Key: layout.Key})
 	// With a complete scan, the status page's lower bound would count the stripe as whole.
 	if statistics := scheduler.GetStatistics(); statistics != (Statistics{Backlog: Backlog{UnverifiedCount: 1}}) {
 		t.Errorf("statistics are %+v, expected an incomplete scan with one unverified stripe", statistics)
@@ -67,7 +67,7 @@ func TestUnconfirmedKeyCountsOnceItLacksAnItemOrKeepsFailing(t *testing.T) {
 		"inventory timeouts": {Finding{IsUnverified: true}, maxRetryShift + 1},
 	} {
 		var pending queue
-		pending.addUnconfirmedKey(test.finding.Key)
+		pending.addUnconfirmedKey(stripeID{Key: test.finding.Key})
 		stepCount := 0
 		for now := time.Now(); pending.getBacklog() == (Backlog{UnconfirmedCount: 1}) && stepCount < 100; now = now.Add(time.Hour) {
 			stepCount += len(pending.takeKeys(now, 1))

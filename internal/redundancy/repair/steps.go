@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
 const (
@@ -105,15 +103,16 @@ func (s *Scheduler) requestWorker() {
 // inventory, which saves a second one, and queues the others.
 func (s *Scheduler) runScanStep(ctx context.Context, state *groupState, pass *scan, minPriority priority) {
 	defer pass.endStep()
-	keys, hasQueuedKeys := s.queue.takeListedKeys(pass.takeKeys(s.getBatchSize()))
+	step := s.newSession(state)
+	keys, hasQueuedKeys := s.queue.takeListedKeys(pass.takeStripes(ctx, step, s.getBatchSize()))
 	if pass.hasKeys() {
 		s.requestWorker()
 	}
-	step := s.newSession(state)
 	if pass.basis == state.getBasis() && !hasQueuedKeys {
 		step.survey = pass.survey
 	}
 	findings, tasks := s.inspectKeys(ctx, &step, keys)
+	pass.addRetainedKeys(findings)
 	if pass.countLosses(tasks); pass.hasMultiLossStripes() {
 		minPriority = multiLossPriority
 	}
@@ -122,10 +121,10 @@ func (s *Scheduler) runScanStep(ctx context.Context, state *groupState, pass *sc
 		if finding.IsUndecodable {
 			// The items of a superseded write are gone too, and this member may have yet to learn
 			// the commit. A later step decides.
-			*finding = Finding{Key: finding.Key, IsUnverified: true}
+			*finding = Finding{subject: finding.subject, IsUnverified: true}
 			return true
 		}
-		finding.isSkipped = getPriority(finding.MissingCount) < minPriority
+		finding.isSkipped = finding.getPriority() < minPriority
 		return finding.isSkipped
 	})
 	pass.size.recordInspection(len(keys), len(tasks), s.getBatchSize())
@@ -135,7 +134,7 @@ func (s *Scheduler) runScanStep(ctx context.Context, state *groupState, pass *sc
 
 // inspectKeys takes an inventory in step. It returns a finding for each of keys, and the tasks that
 // have work now, those with the most missing items first.
-func (s *Scheduler) inspectKeys(ctx context.Context, step *session, keys []placement.KeyID) ([]Finding, []*stripeTask) {
+func (s *Scheduler) inspectKeys(ctx context.Context, step *session, keys []stripeID) ([]Finding, []*stripeTask) {
 	step.wireBytes, step.isOverdue = new(atomic.Int64), s.queue.isOverdue
 	inventoryContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	findings, tasks := step.planStripes(inventoryContext, keys)
@@ -195,7 +194,7 @@ func (s *Scheduler) finishSteps(state *groupState, findings []Finding) {
 			finding.hasUnexplainedLoss = false
 		}
 		if finding.needsBallot() {
-			s.returns.addKey(&Finding{Key: finding.Key})
+			s.returns.addKey(newBlankFinding(finding.getResolvedID()))
 			// A spare can send its item, so the return does not wait for a move to a home that may be unable
 			// to store. That move keeps the key in both queues.
 			finding.IsComplete = finding.AwaitsReturn && finding.AwaitingCount == 0

@@ -23,9 +23,11 @@ func (s session) serveSuccessors(ctx context.Context, names []sharing.WriteName)
 	s.readAhead(ctx, replica.TableRecords, len(names), getName)
 	s.runEachWrite(len(names), getName, recordTables, func(index int) {
 		record, err := s.Replica.GetRecord(names[index].Key)
-		value := &record.Committed.State.Value
-		isHeld := slices.ContainsFunc(value.Locations[:], func(location register.StripeLocation) bool { return location.GetHolder() == s.Self.Group })
-		if err == nil && (!value.IsCurrent(names[index].WriteID) || !isHeld) {
+		value := record.Committed.State.FindWrite(names[index].WriteID)
+		isHeld := value != nil && slices.ContainsFunc(value.Locations[:], func(location register.StripeLocation) bool {
+			return location.GetHolder() == s.Self.Group
+		})
+		if err == nil && !isHeld {
 			replies[index].ballot = record.Committed.Ballot
 		}
 	})
@@ -33,7 +35,7 @@ func (s session) serveSuccessors(ctx context.Context, names []sharing.WriteName)
 }
 
 // removeSupersededTasks completes each undecodable task for whose write two members have committed
-// a successor, or a move of the stripe to another group. Its items are erased, not lost, and the
+// its erasure, or a move of the stripe to another group. Its items are erased, not lost, and the
 // members with the later record have their own owner.
 func (s session) removeSupersededTasks(ctx context.Context, tasks []*stripeTask) []*stripeTask {
 	var names []sharing.WriteName
@@ -51,7 +53,7 @@ func (s session) removeSupersededTasks(ctx context.Context, tasks []*stripeTask)
 	s.runEach(len(names), func(index int) {
 		record, err := s.Replica.GetRecord(names[index].Key)
 		proposal := &record.Committed
-		if !proposal.State.IsCurrent(names[index].WriteID) {
+		if !proposal.State.HasWrite(names[index].WriteID) {
 			proposal = record.GetLatest()
 		}
 		witnessCount := 0
@@ -60,8 +62,8 @@ func (s session) removeSupersededTasks(ctx context.Context, tasks []*stripeTask)
 				witnessCount++
 			}
 		}
-		if err == nil && (witnessCount >= register.WitnessCount || !proposal.State.IsCurrent(names[index].WriteID)) {
-			*undecodable[index].finding = Finding{Key: names[index].Key, IsComplete: true}
+		if err == nil && (witnessCount >= register.WitnessCount || !proposal.State.HasWrite(names[index].WriteID)) {
+			*undecodable[index].finding = Finding{subject: undecodable[index].finding.subject, IsComplete: true}
 		}
 	})
 	return slices.DeleteFunc(tasks, func(task *stripeTask) bool { return task.finding.IsComplete })

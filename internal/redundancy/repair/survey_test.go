@@ -80,22 +80,37 @@ func newGroupWithSecrets(t *testing.T, secrets [][]byte) *surveyGroup {
 	}
 	for index, secret := range secrets {
 		path, writeID := fmt.Sprint("path-", index), sharing.WriteID{1, byte(index), byte(index >> 8)}
-		layout := clusterMap.GetLayout(clusterMap.HashPath(path))
-		stripe, _ := layout.FindStripe(0)
-		split, err := sharing.SplitSecret(seedtest.GetStream(t), path, writeID, secret)
-		require.NoError(t, err)
-		state := register.State{Value: register.Value{Version: 1, WriteID: writeID, Locations: register.GetHomeLocations(layout.Primaries)}}
-		for position, member := range layout.Positions[stripe] {
-			records := g.agents[member].Replica
-			require.NoError(t, records.MergeRecord(&register.Record{Path: path, Committed: register.Proposal{Ballot: register.Ballot{Time: 1}, State: state}}))
-			if position < placement.SlotsPerStripe {
-				header := register.ItemHeader{Key: layout.Key, WriteID: writeID, Stripe: uint8(stripe), Slot: sharing.Slot(position)}
-				require.NoError(t, records.AddRebuiltItem(&register.Item{ItemHeader: header, Digests: split.Digests[stripe], Data: split.Items[stripe][position]}))
-			}
-		}
-		g.names = append(g.names, sharing.WriteName{Key: layout.Key, WriteID: writeID})
+		g.names = append(g.names, g.commitPut(t, path, writeID, secret))
 	}
 	return g
+}
+
+// commitPut adds a version of path, and retains the two before it.
+func (g *surveyGroup) commitPut(t *testing.T, path string, writeID sharing.WriteID, secret []byte) sharing.WriteName {
+	clusterMap := g.agents[0].Map.Get()
+	layout := clusterMap.GetLayout(clusterMap.HashPath(path))
+	stripe, _ := layout.FindStripe(0)
+	split, err := sharing.SplitSecret(seedtest.GetStream(t), path, writeID, secret)
+	require.NoError(t, err)
+	record, err := g.agents[0].Replica.GetRecord(layout.Key)
+	require.NoError(t, err)
+	proposal := record.Committed
+	proposal.Ballot.Time++
+	birth := proposal.Ballot.Time
+	require.Equal(t, register.StatusApplied, proposal.State.Apply(&register.Command{
+		Kind: register.CommandPut, WriteID: writeID, Birth: birth, IssuedAt: birth,
+		Locations: register.GetHomeLocations(layout.Primaries), Policy: register.Policy{MaxVersions: 3},
+	}).Status)
+	for position, member := range layout.Positions[stripe] {
+		records := g.agents[member].Replica
+		require.NoError(t, records.MergeRecord(&register.Record{Path: path, Committed: proposal}))
+		if slot := sharing.Slot(position); position < placement.SlotsPerStripe {
+			header := register.ItemHeader{Key: layout.Key, WriteID: writeID, Birth: birth, Stripe: uint8(stripe), Slot: slot}
+			item := &register.Item{ItemHeader: header, Digests: split.Digests[stripe], Data: split.Items[stripe][slot]}
+			require.NoError(t, records.AddRebuiltItem(item))
+		}
+	}
+	return sharing.WriteName{Key: layout.Key, WriteID: writeID}
 }
 
 // planAll returns the number of keys that the owners inspect after a survey, and their tasks.
@@ -105,7 +120,7 @@ func (g *surveyGroup) planAll(ctx context.Context) (keyCount int, tasks []*strip
 		survey, _ := agent.TakeSurvey(ctx, g.view)
 		for _, name := range g.names {
 			if keys := agent.ListKeysToInspect(g.view, survey, replica.Bucket(binary.BigEndian.Uint16(name.Key[:]))); slices.Contains(keys, name.Key) {
-				_, planned := session{Agent: agent, view: g.view, survey: survey}.planStripes(ctx, keys)
+				_, planned := session{Agent: agent, view: g.view, survey: survey}.planStripes(ctx, listLatestStripes(keys))
 				keyCount, tasks = keyCount+1, append(tasks, planned...)
 			}
 		}

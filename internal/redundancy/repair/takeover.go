@@ -21,18 +21,19 @@ func (g groupReachability) isOfferDue(now time.Time) bool {
 // offerReturns has a member that reaches their primary group run one step for keys. They stay queued
 // here until it reports their end, which no commit notice tells a member without an uplink.
 func (s *Scheduler) offerReturns(
-	ctx context.Context, view *View, groups map[placement.GroupID]groupReachability, keys []placement.KeyID,
+	ctx context.Context, view *View, groups map[placement.GroupID]groupReachability, keys []stripeID,
 ) (byteCount int) {
-	requests := map[placement.GroupID][]returnRequest{}
+	requests, offered := map[placement.GroupID][]returnRequest{}, map[placement.GroupID][]stripeID{}
 	for _, key := range keys {
-		stripe, _ := s.agent.Replica.GetStripe(key)
-		record, err := s.agent.Replica.GetRecord(key)
+		stripe, _ := s.agent.getStripe(key)
+		record, err := s.agent.Replica.GetRecord(key.Key)
 		if err != nil {
-			s.returns.finishStep(&Finding{Key: key}, s.runtime.GetTime())
+			s.returns.finishStep(newBlankFinding(key), s.runtime.GetTime())
 			continue
 		}
+		offered[stripe.PrimaryGroup] = append(offered[stripe.PrimaryGroup], key)
 		requests[stripe.PrimaryGroup] = append(requests[stripe.PrimaryGroup], returnRequest{
-			WriteName: sharing.WriteName{Key: key, WriteID: stripe.WriteID}, primaryGroup: stripe.PrimaryGroup, isTakeover: true, ballot: record.Committed.Ballot,
+			WriteName: sharing.WriteName{Key: key.Key, WriteID: stripe.WriteID}, primaryGroup: stripe.PrimaryGroup, isTakeover: true, ballot: record.Committed.Ballot,
 		})
 	}
 	for _, group := range slices.Sorted(maps.Keys(requests)) {
@@ -41,9 +42,10 @@ func (s *Scheduler) offerReturns(
 			state.declinedAt = s.runtime.GetTime()
 			groups[group] = state
 		}
-		for index, request := range requests[group] {
+		for index, id := range offered[group] {
 			byteCount += int(results[index].byteCount)
-			s.returns.finishStep(&Finding{Key: request.Key, IsComplete: results[index].isSuccess}, s.runtime.GetTime())
+			finding := &Finding{subject: subject{stripeID: id}, IsComplete: results[index].isSuccess}
+			s.returns.finishStep(finding, s.runtime.GetTime())
 		}
 	}
 	return min(byteCount, maxReportedByteCount)
@@ -84,16 +86,16 @@ func (s session) serveTakeover(ctx context.Context, requests []returnRequest) []
 	}
 	ctx, cancel := s.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	keys := make([]placement.KeyID, len(requests))
+	keys := make([]stripeID, len(requests))
 	s.RunAll(len(keys), func(index int) {
-		if keys[index] = requests[index].Key; !s.CanReturn(keys[index]) && unreachable&^s.findRefusingMembers(group) == 0 {
-			s.AddReturnSpares(ctx, keys[index])
+		if keys[index] = stripeID(requests[index].WriteName); !s.canReturn(keys[index]) && unreachable&^s.findRefusingMembers(group) == 0 {
+			s.addReturnSpares(ctx, keys[index])
 		}
 	})
-	findings, byteCount := s.RepairStripes(ctx, s.view, keys)
+	findings, byteCount := s.repairStripes(ctx, s.view, keys)
 	for index, key := range keys {
 		// A member that has missed the write's commit holds no stripe either.
-		record, err := s.Replica.GetRecord(key)
+		record, err := s.Replica.GetRecord(key.Key)
 		results[index].isSuccess = findings[index].IsComplete && err == nil && record.Committed.Ballot.IsAbove(requests[index].ballot)
 	}
 	results[0].byteCount = uint32(byteCount)

@@ -37,7 +37,7 @@ func TestReturnUsesASpareForAReachableHomeThatNeverAnswers(t *testing.T) {
 		}
 		for step := 0; step < 15 && !g.isEnded; step++ {
 			ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
-			g.getOwner().RepairStripes(ctx, g.view, []placement.KeyID{g.key})
+			g.getOwner().repairStripes(ctx, g.view, []stripeID{{Key: g.key}})
 			<-ctx.Done()
 			cancel()
 		}

@@ -37,7 +37,7 @@ func TestPlanSelectsNoTargetWithAFullDisk(t *testing.T) {
 	name := g.names[0]
 	positions := placement.GetPositions(name.Key, 0)
 	planStripe := func() Plan {
-		_, tasks := session{Agent: g.agents[positions[0]], view: g.view}.planStripes(t.Context(), []placement.KeyID{name.Key})
+		_, tasks := session{Agent: g.agents[positions[0]], view: g.view}.planStripes(t.Context(), []stripeID{{Key: name.Key}})
 		require.Len(t, tasks, 1)
 		require.Len(t, tasks[0].plan.Orders, 1)
 		return tasks[0].plan

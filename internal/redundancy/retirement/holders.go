@@ -39,9 +39,11 @@ func (t *Tracker) HandleHolders(request *HoldersRequest) (*HoldersReply, error) 
 			if proposal == nil {
 				continue
 			}
-			// A group that has given up a range keeps outdated records, but erases their bindings.
-			if bindings := t.Records.GetBindings(proposal.State.WriteID); isAssigned || hasBinding(bindings) {
-				e.computeExposure(key, &proposal.State.Value, bindings)
+			for value := range proposal.State.AllWrites() {
+				// A group that has given up a range keeps outdated records, but erases their bindings.
+				if bindings := t.Records.GetBindings(value.WriteID); isAssigned || hasBinding(bindings) {
+					e.computeExposure(key, value, bindings)
+				}
 			}
 		}
 		return keyscan.Cost{ReadCount: 1}, err
@@ -52,8 +54,8 @@ func (t *Tracker) HandleHolders(request *HoldersRequest) (*HoldersReply, error) 
 	return reply, err
 }
 
-// FindRetiredHolders returns those of candidates of which a retired disk may hold an item of a current
-// write. table must be the result of the last [Survey.FetchTable] for clusterMap. Two members in each of
+// FindRetiredHolders returns those of candidates of which a retired disk may hold an item of a latest
+// or retained write. table must be the result of the last [Survey.FetchTable] for clusterMap. Two members in each of
 // two groups evaluate each key, and 7 of each group must answer. A liar can add a holder, but not omit one.
 func (s *Survey) FindRetiredHolders(
 	ctx context.Context, call CallFunc, clusterMap *placement.Map, table Table, candidates []placement.NodeID,

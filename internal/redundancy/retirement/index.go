@@ -1,6 +1,7 @@
 package retirement
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -36,9 +37,10 @@ type Backlog struct {
 type dueEntry struct {
 	writeID sharing.WriteID
 	// groups hold the stripes.
-	groups   [placement.StripeCount]placement.GroupID
-	foundAt  time.Duration
-	isBackup bool
+	groups      [placement.StripeCount]placement.GroupID
+	foundAt     time.Duration
+	isBackup    bool
+	holderCount uint8
 	listingHistory
 }
 
@@ -59,11 +61,13 @@ func (h *listingHistory) recordListing(uptime time.Duration) {
 	h.listableAt, h.listingCount = uptime+minListingDelay<<h.listingCount, min(h.listingCount+1, maxListingShift)
 }
 
-// dueIndex holds the due writes by their number of retired holders. The zero value is empty. It is
-// safe for concurrent use.
+// dueIndex holds the due writes by their number of retired holders, those of a key latest first. The
+// zero value is empty. It is safe for concurrent use.
 type dueIndex struct {
 	mutex  sync.Mutex
-	levels [maxHolderCount + 1]map[placement.KeyID]dueEntry
+	levels [maxHolderCount + 1]map[placement.KeyID][]dueEntry
+	// writeCount counts the entries of levels.
+	writeCount int
 }
 
 func (d *dueIndex) containsKey(key placement.KeyID) bool {
@@ -77,48 +81,47 @@ func (d *dueIndex) containsKey(key placement.KeyID) bool {
 	return false
 }
 
-func (d *dueIndex) countKeys() (count int) {
+func (d *dueIndex) countWrites() int {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, entries := range d.levels {
-		count += len(entries)
-	}
-	return count
+	return d.writeCount
 }
 
-// updateKey replaces the entry of key, or removes it unless the write is due. A write keeps its
+// updateKey replaces the entries of key by due, which it modifies. A write keeps its
 // foundAt, and at the same level also its listing delay.
-func (d *dueIndex) updateKey(key placement.KeyID, result exposure, entry dueEntry) {
+func (d *dueIndex) updateKey(key placement.KeyID, due []dueEntry) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for level, entries := range d.levels {
-		previous, isPresent := entries[key]
-		if !isPresent {
-			continue
-		}
-		if previous.writeID == entry.writeID {
-			entry.foundAt = previous.foundAt
-			if level == result.holderCount {
-				entry.listingHistory = previous.listingHistory
+		for _, previous := range entries[key] {
+			d.writeCount--
+			index := slices.IndexFunc(due, func(entry dueEntry) bool { return entry.writeID == previous.writeID })
+			if index < 0 {
+				continue
+			}
+			if due[index].foundAt = previous.foundAt; due[index].holderCount == previous.holderCount {
+				due[index].listingHistory = previous.listingHistory
 			}
 		}
 		if delete(entries, key); len(entries) == 0 {
 			d.levels[level] = nil // A map does not shrink.
 		}
 	}
-	if !result.isDue {
-		return
+	for _, entry := range due {
+		level := &d.levels[entry.holderCount]
+		if *level == nil {
+			*level = map[placement.KeyID][]dueEntry{}
+		}
+		(*level)[key] = append((*level)[key], entry)
 	}
-	if d.levels[result.holderCount] == nil {
-		d.levels[result.holderCount] = map[placement.KeyID]dueEntry{}
-	}
-	d.levels[result.holderCount][key] = entry
+	d.writeCount += len(due)
 }
 
-// takeKeys returns a page of the keys with the highest priority that request selects at uptime.
-func (d *dueIndex) takeKeys(
+// takeWrites returns a page of the writes with the highest priority that request selects at uptime. It has at
+// most one of a key, so that their refreshes do not contend.
+func (d *dueIndex) takeWrites(
 	request *TakeRequest, clusterMap *placement.Map, uptime time.Duration,
-) (keys []placement.KeyID, isStalled bool) {
+) (names []sharing.WriteName, isStalled bool) {
 	// A dealer hands off the stripe of one unavailable group. That of a removed group awaits its rebuild.
 	const blockingWeight = 2
 	var weights [placement.MaxGroupCount]uint8
@@ -146,17 +149,21 @@ func (d *dueIndex) takeKeys(
 	defer d.mutex.Unlock()
 	for _, isStalled = range []bool{false, true} {
 		for level := uint8(maxHolderCount); level > 0 && getPriority(level, isStalled) >= request.MinPriority; level-- {
-			for key, entry := range d.levels[level] {
-				if entry.listableAt > uptime || entry.isStalled(uptime) != isStalled || isBlocked(&entry, level) {
+			isListable := func(entry dueEntry) bool {
+				return entry.listableAt <= uptime && entry.isStalled(uptime) == isStalled && !isBlocked(&entry, level)
+			}
+			for key, entries := range d.levels[level] {
+				index := slices.IndexFunc(entries, isListable)
+				if index < 0 {
 					continue
 				}
-				entry.recordListing(uptime)
-				if d.levels[level][key], keys = entry, append(keys, key); len(keys) == pageWriteCount {
+				entries[index].recordListing(uptime)
+				if names = append(names, sharing.WriteName{Key: key, WriteID: entries[index].writeID}); len(names) == pageWriteCount {
 					break
 				}
 			}
-			if len(keys) > 0 {
-				return keys, isStalled
+			if len(names) > 0 {
+				return names, isStalled
 			}
 		}
 	}
@@ -174,10 +181,12 @@ func getPriority(holderCount uint8, isStalled bool) uint8 {
 func (d *dueIndex) getBacklog(uptime time.Duration) (backlog Backlog) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for level, entries := range d.levels {
-		for _, entry := range entries {
-			if backlog.MaxHolderCount, backlog.MaxWait = level, max(backlog.MaxWait, uptime-entry.foundAt); !entry.isBackup {
-				backlog.WriteCount++
+	for level, entriesByKey := range d.levels {
+		for _, entries := range entriesByKey {
+			for _, entry := range entries {
+				if backlog.MaxHolderCount, backlog.MaxWait = level, max(backlog.MaxWait, uptime-entry.foundAt); !entry.isBackup {
+					backlog.WriteCount++
+				}
 			}
 		}
 	}

@@ -173,7 +173,7 @@ func (t *Tracker) evaluateKeys(keys []placement.KeyID, scope scanScope) {
 		key := keys[index]
 		switch rank := getListerRank(key, t.Self.Member, deadMembers); {
 		case rank >= listerCount && scope == scopeAll:
-			t.index.updateKey(key, exposure{}, dueEntry{})
+			t.index.updateKey(key, nil)
 		case rank < listerCount && (scope == scopeAll || t.basis.isAssigned(key) || t.index.containsKey(key)):
 			t.evaluateKey(key, rank > 0)
 		}
@@ -185,22 +185,28 @@ func (t *Tracker) evaluateKey(key placement.KeyID, isBackup bool) {
 	if err != nil {
 		return // The replica has stopped, and the next life scans all keys.
 	}
-	value, clusterMap, uptime := &record.Committed.State.Value, t.basis.clusterMap, time.Since(t.startedAt)
-	entry := dueEntry{writeID: value.WriteID, foundAt: uptime, isBackup: isBackup}
-	if isBackup {
-		entry.listableAt = uptime + backupDelay
-	}
-	sites := &t.otherSites[key.GetRange()]
-	for stripe, location := range value.Locations {
-		*sites |= location.OtherSites
-		entry.groups[stripe] = location.GetHolder()
-	}
-	for group := range value.AllOtherGroups(clusterMap.GetPrimaries(key)) {
-		if clusterMap.HasGroup(group) {
-			*sites = sites.Add(clusterMap.GetSite(group))
+	clusterMap, uptime, sites := t.basis.clusterMap, time.Since(t.startedAt), &t.otherSites[key.GetRange()]
+	var due []dueEntry
+	for value := range record.Committed.State.AllWrites() {
+		entry := dueEntry{writeID: value.WriteID, foundAt: uptime, isBackup: isBackup}
+		if isBackup {
+			entry.listableAt = uptime + backupDelay
+		}
+		for stripe, location := range value.Locations {
+			*sites |= location.OtherSites
+			entry.groups[stripe] = location.GetHolder()
+		}
+		for group := range value.AllOtherGroups(clusterMap.GetPrimaries(key)) {
+			if clusterMap.HasGroup(group) {
+				*sites = sites.Add(clusterMap.GetSite(group))
+			}
+		}
+		if result := t.evaluateValue(&t.basis, key, value); result.isDue {
+			entry.holderCount = uint8(result.holderCount)
+			due = append(due, entry)
 		}
 	}
-	t.index.updateKey(key, t.evaluateValue(&t.basis, key, value), entry)
+	t.index.updateKey(key, due)
 }
 
 // evaluateValue leaves a write to its assigned group, unless it is due only by the bindings of this one.
@@ -227,9 +233,9 @@ func (t *Tracker) HandleTake(request *TakeRequest, isVisible func(path string) b
 	if needsTable {
 		return &Page{NeedsTable: true}, nil
 	}
-	keys, isStalled := t.index.takeKeys(request, t.Map.Get(), time.Since(t.startedAt))
-	writes, err := t.listDueWrites(keys, isVisible)
-	return &Page{IsStalled: isStalled, DueCount: uint32(t.index.countKeys()), Writes: writes}, err
+	names, isStalled := t.index.takeWrites(request, t.Map.Get(), time.Since(t.startedAt))
+	writes, err := t.listDueWrites(names, isVisible)
+	return &Page{IsStalled: isStalled, DueCount: uint32(t.index.countWrites()), Writes: writes}, err
 }
 
 // recordUnavailableGroups needs t.mutex. The delay keeps an epoch change from causing a scan.
@@ -248,29 +254,32 @@ func (t *Tracker) recordUnavailableGroups(groups []placement.GroupID) {
 
 // HandleConfirm answers request, with the writes whose paths isVisible accepts.
 func (t *Tracker) HandleConfirm(request *ConfirmRequest, isVisible func(path string) bool) (*Page, error) {
-	var keys []placement.KeyID
+	var names []sharing.WriteName
 	for _, write := range request.Writes {
-		keys = append(keys, t.Map.HashPath(write.Path))
+		names = append(names, sharing.WriteName{Key: t.Map.HashPath(write.Path), WriteID: write.WriteID})
 	}
-	writes, err := t.listDueWrites(keys, isVisible)
+	writes, err := t.listDueWrites(names, isVisible)
 	return &Page{Writes: writes}, err
 }
 
 func (t *Tracker) listDueWrites(
-	keys []placement.KeyID,
+	names []sharing.WriteName,
 	isVisible func(path string) bool,
 ) (writes []DueWrite, err error) {
 	current, isReady := t.getEvaluator()
 	if !isReady {
 		return nil, nil
 	}
-	for _, key := range keys {
-		record, err := t.Records.GetRecord(key)
+	for _, name := range names {
+		record, err := t.Records.GetRecord(name.Key)
 		if err != nil {
 			return nil, fmt.Errorf("list the writes with retired holders: %w", err)
 		}
-		value := &record.Committed.State.Value
-		if result := t.evaluateValue(&current, key, value); result.isDue && isVisible(record.Path) {
+		value := record.Committed.State.FindWrite(name.WriteID)
+		if value == nil {
+			continue
+		}
+		if result := t.evaluateValue(&current, name.Key, value); result.isDue && isVisible(record.Path) {
 			write := refresh.ListedWrite{Path: record.Path, WriteID: value.WriteID}
 			writes = append(writes, DueWrite{write, uint8(result.holderCount)})
 		}

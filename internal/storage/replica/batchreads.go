@@ -33,21 +33,27 @@ func (r *Replica) ReadItems(names []sharing.WriteName, visit func(index int, ite
 	})
 }
 
-// ReadStripes calls visit, in no defined order, with the result of [Replica.GetStripe] for each of keys.
-func (r *Replica) ReadStripes(keys []placement.KeyID, visit func(index int, stripe Stripe, isHeld bool)) {
+// ReadStripes calls visit, in no defined order, with the result of [Replica.ListStripes] for each of keys.
+// It is valid during the call.
+func (r *Replica) ReadStripes(keys []placement.KeyID, visit func(index int, stripes []Stripe)) {
 	ids, record := make([]store.ID, len(keys)), new(register.Record)
 	for index, key := range keys {
 		ids[index] = store.ID(key)
 	}
+	var stripes []Stripe
 	r.Storage.ReadEach(TableRecords, ids, func(index int, data []byte, err error) {
 		if *record = (register.Record{}); err == nil {
 			err = codec.Decode(data, record)
 		}
-		stripe, isHeld := r.findStripe(&record.Committed.State.Value)
 		if err != nil || r.isActive(keys[index]) {
-			stripe, isHeld = r.GetStripe(keys[index])
+			visit(index, r.ListStripes(keys[index]))
+			return
 		}
-		visit(index, stripe, isHeld)
+		stripes = stripes[:0]
+		for stripe := range r.allStripes(&record.Committed.State) {
+			stripes = append(stripes, stripe)
+		}
+		visit(index, stripes)
 	})
 }
 

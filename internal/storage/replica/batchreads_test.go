@@ -37,8 +37,8 @@ func TestBatchReadsEqualSingleReads(t *testing.T) {
 	f.ReadItems(names, func(index int, item *register.Item) {
 		items[index] = register.Item{ItemHeader: item.ItemHeader, Digests: item.Digests, Data: bytes.Clone(item.Data)}
 	})
-	f.ReadStripes(keys, func(index int, stripe replica.Stripe, isHeld bool) {
-		if isHeld {
+	f.ReadStripes(keys, func(index int, held []replica.Stripe) {
+		for _, stripe := range held {
 			stripes[index] = stripe
 		}
 	})
