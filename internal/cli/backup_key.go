@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,30 +11,84 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
+	"github.com/wayward-custody/sharevault/internal/admin/migrate"
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 )
 
+type backupKeyFlags struct {
+	shareCount, threshold int
+	identityFiles         []string
+}
+
 func newBackupKeyCommand() *cobra.Command {
-	return &cobra.Command{
+	var flags backupKeyFlags
+	command := &cobra.Command{
 		Use:   "backup-key FILE",
-		Short: "Create an age key for backups",
+		Short: "Create an age key for backups, or its shares",
 		Long: "Write a post-quantum age key to the new file FILE, and print its public key. The private\n" +
 			"key and a backup together reveal every secret, so keep it offline; export needs only the\n" +
-			"public key. Keys from `age-keygen -pq` work too.",
-		Example: "  sharevault backup-key backup.key > backup.pub",
-		Args:    cobra.ExactArgs(1),
+			"public key. Keys from `age-keygen -pq` work too.\n\n" +
+			"With --shares N, write only the shares FILE.1 to FILE.N, one for each holder. Any\n" +
+			"--threshold of them open a backup, and fewer reveal nothing.",
+		Example: "  sharevault backup-key backup.key > backup.pub\n" +
+			"  sharevault backup-key backup.share --shares 5 --threshold 3 > backup.pub",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			key, err := age.GenerateHybridIdentity()
+			key, err := flags.getKey()
 			if err != nil {
 				return err
 			}
-			if err := atomicfile.Create(arguments[0], fmt.Appendf(nil, "# public key: %v\n%v\n", key.Recipient(), key)); err != nil {
-				return err
+			if command.Flags().Changed("shares") {
+				err = flags.writeShares(arguments[0], key)
+			} else {
+				err = atomicfile.Create(arguments[0], fmt.Appendf(nil, "# public key: %v\n%v\n", key.Recipient(), key))
 			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), key.Recipient())
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), key.Recipient())
+			}
 			return err
 		},
 	}
+	command.Flags().IntVar(&flags.shareCount, "shares", 0, "number of shares to write instead of the key")
+	command.Flags().IntVar(&flags.threshold, "threshold", 0, "number of shares that give the key")
+	addIdentityFlag(command, &flags.identityFiles, "an existing key to write or split instead of a new one")
+	command.MarkFlagsRequiredTogether("shares", "threshold")
+	return command
+}
+
+func (f *backupKeyFlags) getKey() (*age.HybridIdentity, error) {
+	if len(f.identityFiles) == 0 {
+		return age.GenerateHybridIdentity()
+	}
+	identities, err := loadIdentities(f.identityFiles)
+	if err != nil {
+		return nil, err
+	}
+	key, isHybrid := identities[0].(*age.HybridIdentity)
+	if !isHybrid || len(identities) > 1 {
+		return nil, fmt.Errorf("--identity gives %d keys, expected one, which is post-quantum", len(identities))
+	}
+	return key, nil
+}
+
+// writeShares leaves no share if it fails.
+func (f *backupKeyFlags) writeShares(file string, key *age.HybridIdentity) error {
+	lines, err := migrate.SplitKey(key, f.threshold, f.shareCount)
+	getName := func(index int) string { return fmt.Sprintf("%s.%d", file, index+1) }
+	for index, line := range lines {
+		content := fmt.Appendf(nil, "# share %d of %d; %d are needed\n# public key: %v\n%s",
+			index+1, f.shareCount, f.threshold, key.Recipient(), line)
+		if err == nil {
+			if err = atomicfile.Create(getName(index), content); err != nil {
+				for written := range index {
+					err = errors.Join(err, os.Remove(getName(written)))
+				}
+			}
+		}
+		clear(content)
+		clear(line)
+	}
+	return err
 }
 
 // recipientFlags select the public keys that can decrypt a backup.
@@ -77,17 +130,22 @@ func isClassicalRecipient(recipient age.Recipient) bool {
 	return !isHybrid
 }
 
-// loadIdentities reads the private keys in file, the value of --identity.
-func loadIdentities(file string) ([]age.Identity, error) {
-	content, err := os.ReadFile(file)
-	if err != nil {
-		return nil, err
+func addIdentityFlag(command *cobra.Command, files *[]string, keyDescription string) {
+	command.Flags().StringArrayVar(files, "identity", nil, "file with "+keyDescription+", or with a share of it; repeatable")
+}
+
+// loadIdentities reads the private keys and key shares in files, the values of --identity.
+func loadIdentities(files []string) ([]age.Identity, error) {
+	var parser migrate.KeyParser
+	for _, file := range files {
+		content, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		err = parser.AddFile(content)
+		if clear(content); err != nil {
+			return nil, fmt.Errorf("--identity %s: %w", file, err)
+		}
 	}
-	defer clear(content)
-	identities, err := age.ParseIdentities(bytes.NewReader(content))
-	if err != nil {
-		// The library's message can quote a line of the file.
-		return nil, fmt.Errorf("--identity %s is not a file of age private keys (AGE-SECRET-KEY-...)", file)
-	}
-	return identities, nil
+	return parser.CombineKeys()
 }

@@ -21,7 +21,8 @@ import (
 type importFlags struct {
 	migrationFlags
 	csv                                             migrate.CSVOptions
-	vaultLocation, identityFile, stateFile          string
+	identityFiles                                   []string
+	vaultLocation, stateFile                        string
 	targetDirectory                                 string
 	selection                                       migrate.Selection
 	droppedMetadata                                 []string
@@ -76,7 +77,7 @@ func newImportCommand() *cobra.Command {
 	set.BoolVar(&flags.allowsPlaintext, "allow-plaintext", false, "permit an http:// VAULT_ADDR on another host")
 	set.BoolVar(&flags.isCheck, "check", false, "read and check the source, without using the cluster")
 	set.StringVar(&flags.vaultLocation, "from-vault", "", "KV version 2 mount to read, optionally with a directory")
-	set.StringVar(&flags.identityFile, "identity", "", "file with the age private key of a backup or another encrypted file")
+	addIdentityFlag(command, &flags.identityFiles, "the age private key of a backup or another encrypted file")
 	set.StringVar(&flags.stateFile, "state", "", "file that records the progress, from which the same command resumes; removed on success")
 	set.BoolVar(&flags.shouldOverwrite, "overwrite", false, "replace existing secrets that differ or are unreadable, irreversibly")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "list what the import would do to each path, and write nothing")

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"filippo.io/age"
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/admin/migrate"
@@ -38,14 +37,6 @@ func (s *importSource) closeFiles() {
 	}
 }
 
-// loadIdentities returns none without --identity.
-func (f *importFlags) loadIdentities() ([]age.Identity, error) {
-	if f.identityFile == "" {
-		return nil, nil
-	}
-	return loadIdentities(f.identityFile)
-}
-
 func isDirectory(name string) bool {
 	information, err := os.Stat(name)
 	return err == nil && information.IsDir()
@@ -55,7 +46,7 @@ func isDirectory(name string) bool {
 func (f *importFlags) openChainSource(command *cobra.Command, directories []string) (*importSource, error) {
 	options := migrate.ChainOptions{Selection: f.selection, Shard: f.shard, RestoresDestroyed: f.shouldRestoreDestroyed}
 	var err error
-	if options.Identities, err = f.loadIdentities(); err == nil && command.Flags().Changed("as-of") {
+	if options.Identities, err = loadIdentities(f.identityFiles); err == nil && command.Flags().Changed("as-of") {
 		options.AsOf, err = parsePastTime("as-of", f.asOf, time.Now())
 	}
 	if err != nil {
@@ -78,7 +69,7 @@ func (f *importFlags) openChainSource(command *cobra.Command, directories []stri
 func (f *importFlags) openFileSource(command *cobra.Command, name string) (*importSource, error) {
 	options := migrate.FileOptions{CSVOptions: f.csv, Selection: f.selection, Shard: f.shard}
 	var err error
-	if options.Identities, err = f.loadIdentities(); err != nil {
+	if options.Identities, err = loadIdentities(f.identityFiles); err != nil {
 		return nil, err
 	}
 	if name == "-" {

@@ -44,7 +44,8 @@ func newKeysBackupCommand() *cobra.Command {
 }
 
 func newKeysRestoreCommand() *cobra.Command {
-	var identityFile, outputDirectory string
+	var identityFiles []string
+	var outputDirectory string
 	var isJSON bool
 	command := &cobra.Command{
 		Use:     "restore BACKUP --identity FILE (--output DIRECTORY | --verify)",
@@ -56,7 +57,7 @@ func newKeysRestoreCommand() *cobra.Command {
 			if command.Flags().Changed("output") && outputDirectory == "" {
 				return errors.New("--output is empty, expected a new directory")
 			}
-			identities, err := loadIdentities(identityFile)
+			identities, err := loadIdentities(identityFiles)
 			if err != nil {
 				return err
 			}
@@ -72,7 +73,7 @@ func newKeysRestoreCommand() *cobra.Command {
 			return printFileNames(command, isJSON, names)
 		},
 	}
-	command.Flags().StringVar(&identityFile, "identity", "", "file with an age private key")
+	addIdentityFlag(command, &identityFiles, "an age private key")
 	command.Flags().StringVar(&outputDirectory, "output", "", "new directory")
 	command.Flags().Bool("verify", false, "write no file")
 	addJSONFlag(command, &isJSON)
