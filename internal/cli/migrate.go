@@ -29,7 +29,12 @@ type migrationFlags struct {
 func (f *migrationFlags) addFlags(command *cobra.Command, prefixUsage string) {
 	f.clientFlags.addFlags(command)
 	f.addAccessLogFlag(command)
-	addThrottleFlags(command, &f.loadLimits, defaultMigrationConcurrency, "secrets")
+	command.Flags().IntVar(&f.loadLimits.Concurrency, "concurrency", defaultMigrationConcurrency, "most secrets in progress")
+	// Yielding protects the latency of clients, but is off: on hosts whose own delays exceed the limit it leaves one
+	// secret in progress, and a restore or an increment misses its deadline. Set it for a large import beside
+	// live traffic. See journal/incremental-backup.md.
+	command.Flags().DurationVar(&f.loadLimits.MaxQueueingDelay, "max-queueing-delay", 0,
+		"slow down while calls to a group queue for longer than this, such as 2ms; 0 never yields to clients")
 	addShardFlag(command, &f.shard)
 	command.Flags().Float64Var(&f.loadLimits.Rate, "rate", 0, "most secrets per second; 0 sets no limit")
 	command.Flags().DurationVar(&f.RetryTimeout, "retry-timeout", time.Minute,
