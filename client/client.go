@@ -110,62 +110,12 @@ func (c *Client) Connect(ctx context.Context) {
 	}
 }
 
-// Get returns the latest version of path. It fails with [ErrNotFound], or with
-// [ErrUnavailable] if it cannot prove which version is the latest or cannot
-// collect 8 of its shares. It returns only a value that a holder of a writer key
-// wrote to path; see [ErrUnauthenticated].
-func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
-	secret, _, err := c.readSecret(ctx, path, false)
-	return secret, err
-}
-
-// readSecret is [Client.Get], and also returns the register's value.
-func (c *Client) readSecret(ctx context.Context, path string, includesSoftDeleted bool) (Secret, *register.Value, error) {
-	if err := c.checkPermission(access.Read, path); err != nil {
-		return Secret{}, nil, err
-	}
-	ctx, cancel := applyDefaultTimeout(ctx)
-	defer cancel()
-	if err := c.acquireSlot(ctx, admission.ClassRead); err != nil {
-		return Secret{}, nil, err
-	}
-	defer c.limiter.ReleaseSlot(ctx, admission.ClassRead)
-	entry, read := c.readContention.getEntry(path), c.coordinator.Read
-	if includesSoftDeleted {
-		read = c.coordinator.ReadRetained
-	}
-	result := read(ctx, path, entry.isContended())
-	entry.recordResult(result.IsContended)
-	value := &result.Value
-	metadata := Metadata{Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt)}
-	switch {
-	case !result.IsAnswered:
-		err := fmt.Errorf("%w: no read quorum with 8 shares of %q answered in time (%w)", ErrUnavailable, path, context.Cause(ctx))
-		if result.UnreadableVersion != 0 {
-			err = &UnreadableError{Version: result.UnreadableVersion, Cause: err}
-		}
-		return Secret{}, nil, err
-	case value.Version == 0:
-		return Secret{}, nil, ErrNotFound
-	case !value.HasSecret(), value.IsSoftDeleted() && !includesSoftDeleted:
-		return Secret{}, nil, newDeletedError(metadata, value)
-	}
-	envelope, err := c.authenticateValue(path, value.GetPayloadWriteID(), result.Secret)
-	if errors.Is(err, writerkey.ErrUnknownKey) && !c.writerKeys.GetRing().ReplacesKeysOf(c.clusterID, metadata.CreatedAt) {
-		return Secret{}, nil, fmt.Errorf("%w; writer_key_file may be an outdated copy, or the ring of another cluster", err)
-	}
-	if err != nil {
-		return Secret{}, nil, &UnreadableError{Version: value.Version, Cause: err}
-	}
-	return Secret{Metadata: metadata, Value: envelope.Value, WriterKeyID: envelope.KeyID.String()}, value, nil
-}
-
 // Put stores value as the next version of path. It returns after 16 shares and
 // 12 repair pieces are durable on 28 nodes and a write quorum has recorded the
-// version. It fails with [ErrUnavailable] or [ErrIndeterminate], and also with [ErrUnauthenticated]
-// if writer_key_file is outdated or belongs to another cluster.
+// version. It fails with [ErrUnavailable], [ErrIndeterminate] or [ErrCASRequired], and also with
+// [ErrUnauthenticated] if writer_key_file is outdated or belongs to another cluster.
 func (c *Client) Put(ctx context.Context, path string, value []byte) (Metadata, error) {
-	return c.runWrite(ctx, path, register.Command{Kind: register.CommandPut}, value)
+	return c.runPut(ctx, path, register.Command{Kind: register.CommandPut}, value, nil)
 }
 
 // CheckAndSet is [Client.Put] if the current version is expectedVersion, which is
@@ -181,30 +131,58 @@ func (c *Client) Replace(ctx context.Context, path string, value []byte, expecte
 	return c.PutIf(ctx, path, value, Condition{Version: expectedVersion, State: StateReadable})
 }
 
-func (c *Client) runWrite(ctx context.Context, path string, command register.Command, value []byte) (Metadata, error) {
-	required := access.Write
-	if command.Kind == register.CommandDelete {
-		required = access.Delete
+// PutImported is [Client.Put] for a copy from another store, which keeps the number and the creation time in
+// original. It returns a [*ConflictError] unless that number exceeds the latest version of path.
+func (c *Client) PutImported(ctx context.Context, path string, value []byte, original Metadata) (Metadata, error) {
+	if original.Version == 0 || original.Version > register.MaxImportedVersion {
+		return Metadata{}, fmt.Errorf("%w: the imported version is %d, expected 1 to %d",
+			ErrInvalidSetting, original.Version, uint64(register.MaxImportedVersion))
 	}
-	if err := c.checkPermission(required, path); err != nil {
+	return c.runPut(ctx, path, register.Command{
+		Kind: register.CommandPut, ImportedVersion: original.Version,
+		ImportedAt: register.Timestamp(max(original.CreatedAt.UnixMicro(), 0)),
+	}, value, nil)
+}
+
+// runPut gives each attempt a random write ID, which changeID replaces unless it is nil.
+func (c *Client) runPut(
+	ctx context.Context, path string, command register.Command, value []byte,
+	changeID func(sharing.WriteID) sharing.WriteID,
+) (Metadata, error) {
+	if err := cmp.Or(c.checkWrite(path, command.Kind), ValidateValue(value)); err != nil {
 		return Metadata{}, err
 	}
-	if path == access.TokenTablePath {
-		return Metadata{}, errTokenTableChange
-	}
-	if command.Kind == register.CommandPut {
-		if err := ValidateValue(value); err != nil {
-			return Metadata{}, err
+	return c.runCommand(ctx, path, command, func(ring *writerkey.Ring, writeID *sharing.WriteID) (*sharing.Split, error) {
+		if changeID != nil {
+			*writeID = changeID(*writeID)
 		}
-		return c.runCommand(ctx, path, command, func(ring *writerkey.Ring, writeID sharing.WriteID) (*sharing.Split, error) {
-			return c.splitValue(ring, path, writeID, value)
-		})
+		return c.splitValue(ring, path, *writeID, value)
+	})
+}
+
+// runChange applies a command that stores no items.
+func (c *Client) runChange(ctx context.Context, path string, command register.Command) (Metadata, error) {
+	if err := c.checkWrite(path, command.Kind); err != nil {
+		return Metadata{}, err
 	}
 	return c.runCommand(ctx, path, command, nil)
 }
 
+func (c *Client) checkWrite(path string, kind register.CommandKind) error {
+	required := access.Write
+	if kind == register.CommandDelete {
+		required = access.Delete
+	}
+	err := c.checkPermission(required, path)
+	if err == nil && path == access.TokenTablePath {
+		return errTokenTableChange
+	}
+	return err
+}
+
 // splitFunc returns the items that one attempt of a command stores under writeID, sealed with ring.
-type splitFunc func(ring *writerkey.Ring, writeID sharing.WriteID) (*sharing.Split, error)
+// It may change writeID.
+type splitFunc func(ring *writerkey.Ring, writeID *sharing.WriteID) (*sharing.Split, error)
 
 // runCommand applies a permitted command. createSplit is nil if it stores no items.
 func (c *Client) runCommand(ctx context.Context, path string, command register.Command, createSplit splitFunc) (Metadata, error) {
@@ -214,6 +192,12 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 		return Metadata{}, err
 	}
 	defer c.limiter.ReleaseSlot(ctx, admission.ClassWrite)
+	if command.Kind == register.CommandPut || command.Change.MaxVersions != nil {
+		var err error
+		if command.Policy, err = c.getCommandPolicy(ctx); err != nil {
+			return Metadata{}, err
+		}
+	}
 	result, err := c.coordinator.RetryWrite(ctx, command, func(command register.Command) (register.WriterResult, error) {
 		return c.attemptWrite(ctx, path, command, createSplit)
 	})
@@ -221,7 +205,7 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 	case err != nil:
 		return Metadata{}, err
 	case result.Status == register.StatusApplied:
-		return Metadata{Version: result.Version, CreatedAt: convertTimestamp(result.IssuedAt)}, nil
+		return newWriteMetadata(&result.WriterResult, cmp.Or(command.ImportedAt, result.IssuedAt)), nil
 	case result.Status == register.StatusConflict:
 		return Metadata{}, newConflictError(&command, result.Version)
 	case result.Status == register.StatusIndeterminate:
@@ -231,6 +215,14 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 	default:
 		return Metadata{}, fmt.Errorf("%w: too few nodes can store or vote on %q", ErrUnavailable, path)
 	}
+}
+
+func newWriteMetadata(result *register.WriterResult, createdAt register.Timestamp) Metadata {
+	metadata := Metadata{Version: result.Version, CreatedAt: convertTimestamp(createdAt)}
+	if result.Decision != nil {
+		metadata.CustomMetadata.encoding = result.Decision.Value.CustomMetadata
+	}
+	return metadata
 }
 
 // attemptWrite runs one writer under a new write ID, and another if a rotation retires its key meanwhile.
@@ -253,7 +245,7 @@ func (c *Client) runSealedWriter(ctx context.Context, path string, command regis
 	if err != nil {
 		return register.WriterResult{}, err
 	}
-	split, err := createSplit(ring, command.WriteID)
+	split, err := createSplit(ring, &command.WriteID)
 	if err != nil {
 		return register.WriterResult{}, err
 	}

@@ -36,7 +36,7 @@ func (c *Client) PutIf(ctx context.Context, path string, value []byte, condition
 	if condition.State > StatePurgedAsUnwritten {
 		return Metadata{}, fmt.Errorf("condition state is %d, expected at most %d", condition.State, StatePurgedAsUnwritten)
 	}
-	return c.runWrite(ctx, path, register.Command{
+	return c.runPut(ctx, path, register.Command{
 		Kind: register.CommandPut, HasCondition: true, ExpectedVersion: condition.Version, RequiredState: register.RequiredState(condition.State),
-	}, value)
+	}, value, nil)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -46,7 +47,7 @@ var actionCommands = [...]register.Command{
 }
 
 // Delete hides the secret of path from reads and listings, and keeps its version number.
-// The shares are erased at the next put, at [Client.Destroy] or after the retention
+// The shares are erased when puts evict the version, at [Client.Destroy] or after the retention
 // time. Deleting a path without a secret succeeds.
 func (c *Client) Delete(ctx context.Context, path string) error {
 	_, err := c.ApplyAction(ctx, path, ActionDelete, 0)
@@ -54,42 +55,61 @@ func (c *Client) Delete(ctx context.Context, path string) error {
 }
 
 // Undelete undoes [Client.Delete], and needs the right to write. It succeeds if the secret is
-// not deleted, and fails with [ErrNotFound] if it was never written or is erased. For the token
-// table it then also stores a signed copy as the next version, which running gateways need.
+// not deleted, and fails with [ErrNotFound] if it was never written or is erased.
 func (c *Client) Undelete(ctx context.Context, path string) error {
 	_, err := c.ApplyAction(ctx, path, ActionUndelete, 0)
 	return err
 }
 
-// Destroy irreversibly erases the secret of path, deleted or not, and keeps its
+// Destroy irreversibly erases every version of path, deleted or not, and keeps its
 // version number. Destroying a path without a secret succeeds.
 func (c *Client) Destroy(ctx context.Context, path string) error {
 	_, err := c.ApplyAction(ctx, path, ActionDestroy, 0)
 	return err
 }
 
-// Purge is [Client.Destroy], after which the HTTP API treats path as never written.
+// Purge is [Client.Destroy], which also removes the history and the settings. The HTTP API then
+// treats path as never written.
 func (c *Client) Purge(ctx context.Context, path string) error {
 	_, err := c.ApplyAction(ctx, path, ActionPurge, 0)
 	return err
 }
 
-// ApplyAction applies action to the latest version of path, and returns its number. Unless
-// expectedVersion is 0 or that number, it changes nothing and returns a [*ConflictError].
+// ApplyAction applies action to path, and returns its latest version. Unless expectedVersion
+// is 0 or that version, it changes nothing and returns a [*ConflictError].
 func (c *Client) ApplyAction(ctx context.Context, path string, action Action, expectedVersion uint64) (uint64, error) {
+	return c.runAction(ctx, path, action, expectedVersion, nil)
+}
+
+// ApplyToVersions deletes, undeletes or destroys the given versions of path in one step, and returns its latest
+// version. It ignores a version that is not retained, and the undelete of one that is erased.
+func (c *Client) ApplyToVersions(ctx context.Context, path string, action Action, versions []uint64) (uint64, error) {
+	if action == ActionPurge {
+		return 0, fmt.Errorf("%w: a purge applies to all versions", ErrInvalidSetting)
+	}
+	if len(versions) == 0 || len(versions) > register.MaxListedVersionCount {
+		return 0, fmt.Errorf("%w: %d versions are listed, expected 1 to %d",
+			ErrInvalidSetting, len(versions), register.MaxListedVersionCount)
+	}
+	return c.runAction(ctx, path, action, 0, slices.Clone(versions))
+}
+
+func (c *Client) runAction(
+	ctx context.Context, path string, action Action, expectedVersion uint64, versions []uint64,
+) (uint64, error) {
 	if int(action) >= len(actionCommands) {
 		return 0, fmt.Errorf("action is %d, expected at most %d", action, ActionPurge)
 	}
 	command := actionCommands[action]
-	command.HasCondition, command.ExpectedVersion = expectedVersion != 0, expectedVersion
+	command.HasCondition, command.ExpectedVersion, command.Versions = expectedVersion != 0, expectedVersion, versions
 	if action == ActionDelete {
 		command.Retention = register.Timestamp(c.deleteRetention.Microseconds())
 	}
-	metadata, err := c.runWrite(ctx, path, command, nil)
+	metadata, err := c.runChange(ctx, path, command)
 	return metadata.Version, err
 }
 
-func newDeletedError(metadata Metadata, value *register.Value) error {
+func newDeletedError(value *register.Value, metadata Metadata) error {
 	deleted := &DeletedError{
 		Metadata: metadata, DeletedAt: convertTimestamp(value.DeletedAt), Kind: DeletionKind(value.Deletion),
 	}
@@ -101,8 +121,21 @@ func newDeletedError(metadata Metadata, value *register.Value) error {
 
 // newConflictError describes the failed condition of command.
 func newConflictError(command *register.Command, currentVersion uint64) error {
-	if command.Kind == register.CommandUndelete && (!command.HasCondition || command.ExpectedVersion == currentVersion) {
+	switch {
+	case command.Kind == register.CommandUndelete && (!command.HasCondition || command.ExpectedVersion == currentVersion):
 		return fmt.Errorf("%w: the path was never written, or its latest version is destroyed", ErrNotFound)
+	case command.Kind == register.CommandConfigure && command.Change.ExpectedRevision != nil:
+		return fmt.Errorf("%w: the settings do not have revision %d, or the change lowers max_versions without the "+
+			"right to delete", ErrConflict, *command.Change.ExpectedRevision)
+	case command.Kind == register.CommandConfigure:
+		return fmt.Errorf("%w: lowering max_versions needs the right to delete", ErrPermissionDenied)
+	case command.ImportedVersion != 0:
+		return &ConflictError{ExpectedVersion: command.ImportedVersion - 1, CurrentVersion: currentVersion}
+	case command.Kind == register.CommandPut && !command.HasCondition:
+		return ErrCASRequired
 	}
-	return &ConflictError{ExpectedVersion: command.ExpectedVersion, CurrentVersion: currentVersion, RequiredState: RequiredState(command.RequiredState)}
+	return &ConflictError{
+		ExpectedVersion: command.ExpectedVersion, CurrentVersion: currentVersion,
+		RequiredState: RequiredState(command.RequiredState),
+	}
 }

@@ -14,6 +14,8 @@ var (
 	ErrNotFound = errors.New("secret not found")
 	// ErrConflict reports that the current version or its state differs from the expected one.
 	ErrConflict = errors.New("check-and-set conflict")
+	// ErrCASRequired is the [ErrConflict] of a put without a condition, if [Settings] or the [Policy] require one.
+	ErrCASRequired = fmt.Errorf("%w: the path accepts only a put that names its current version", ErrConflict)
 	// ErrUnavailable reports a refusal. A refused write never takes effect.
 	ErrUnavailable = errors.New("cluster unavailable")
 	// ErrOverloaded accompanies [ErrUnavailable] if the operation was refused before it
@@ -32,6 +34,8 @@ var (
 	ErrInvalidPath = errors.New("invalid path")
 	// ErrInvalidSize reports a secret that is empty or exceeds [MaxSecretSize].
 	ErrInvalidSize = errors.New("invalid secret size")
+	// ErrInvalidSetting reports a setting, custom metadata or a list of versions outside its limits.
+	ErrInvalidSetting = errors.New("invalid setting")
 )
 
 // ConflictError is the [ErrConflict] of a failed check-and-set.
@@ -53,7 +57,7 @@ func (e *ConflictError) Error() string {
 
 func (e *ConflictError) Unwrap() error { return ErrConflict }
 
-// DeletedError is the [ErrNotFound] of a path whose latest version is deleted.
+// DeletedError is the [ErrNotFound] of a version that is deleted.
 type DeletedError struct {
 	Metadata
 	DeletedAt time.Time

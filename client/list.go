@@ -34,6 +34,9 @@ type ListOptions struct {
 	// IsRecursive lists every path below Prefix. Otherwise the paths below a
 	// subdirectory form one entry, which ends in "/".
 	IsRecursive bool
+	// IsDeleted instead lists, recursively, the paths whose latest version is deleted and that still
+	// have a version with a secret. It reads the history of each.
+	IsDeleted bool
 }
 
 // Page is a part of a listing.
@@ -75,6 +78,9 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
+	if options.IsDeleted {
+		return c.listDeleted(ctx, prefix, options.After, cmp.Or(options.Limit, DefaultListLimit))
+	}
 	scope := listing.Scope{Prefix: prefix, IsRecursive: options.IsRecursive}
 	var paths []string
 	var hasMore bool

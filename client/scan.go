@@ -15,7 +15,7 @@ type ScanOptions struct {
 	Prefix string
 	// Start is empty, or the Next of the previous page.
 	Start string
-	// IncludesSoftDeleted adds the paths that [Client.Undelete] can restore.
+	// IncludesSoftDeleted adds the paths whose latest version is deleted, and that have a version with a secret.
 	IncludesSoftDeleted bool
 }
 
@@ -48,9 +48,18 @@ func (c *Client) ScanPaths(ctx context.Context, options ScanOptions) (ScanPage, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, listing.CandidatePageTimeout)
 	defer cancel()
+	if options.IncludesSoftDeleted {
+		return c.scanCandidates(ctx, prefix, options.Start, listing.SelectAll)
+	}
+	return c.scanCandidates(ctx, prefix, options.Start, listing.SelectReadable)
+}
+
+func (c *Client) scanCandidates(
+	ctx context.Context, prefix, start string, selection listing.Selection,
+) (ScanPage, error) {
 	var candidates listing.CandidatePage
-	err = c.runLister(ctx, func(ctx context.Context, lister *listing.Lister) (err error) {
-		candidates, err = lister.ListCandidates(ctx, prefix, options.Start, options.IncludesSoftDeleted)
+	err := c.runLister(ctx, func(ctx context.Context, lister *listing.Lister) (err error) {
+		candidates, err = lister.ListCandidates(ctx, prefix, start, selection)
 		return err
 	})
 	if err != nil {

@@ -19,9 +19,11 @@ type Metadata struct {
 	Version uint64
 	// CreatedAt is the writer's clock at the put. It orders nothing.
 	CreatedAt time.Time
+	// CustomMetadata is that of the path at the time of the operation.
+	CustomMetadata CustomMetadata
 }
 
-// Secret is the latest version of a path.
+// Secret is one version of a path.
 type Secret struct {
 	Metadata
 	Value []byte

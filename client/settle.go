@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 	defer cancel()
 	switch result := c.coordinator.SettleCommand(ctx, write.path, write.command); result.Status {
 	case register.StatusApplied:
-		return Metadata{Version: result.Version, CreatedAt: convertTimestamp(write.command.IssuedAt)}, nil
+		return newWriteMetadata(&result, cmp.Or(write.command.ImportedAt, write.command.IssuedAt)), nil
 	case register.StatusConflict:
 		return Metadata{}, newConflictError(&write.command, result.Version)
 	case register.StatusSuperseded:

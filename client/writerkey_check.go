@@ -55,6 +55,7 @@ type referenceState struct {
 	// entry is nil until an operator or a gateway has written it. table then takes its place.
 	entry         *signedset.Entry
 	table         *earlierTable
+	policy        Policy
 	readStartTime time.Time
 	// mayHaveEnded is true if a declaration may have ended with a retired authority.
 	mayHaveEnded bool
@@ -215,6 +216,7 @@ func (c *Client) readReference(ctx context.Context, timeout time.Duration) (*ref
 	if err != nil {
 		return nil, err
 	}
+	state.policy = c.decodePolicy(c.keyReference.signedSet)
 	c.keyReference.current.Store(state)
 	return state, nil
 }
@@ -243,5 +245,5 @@ func (c *Client) readEarlierTable(ctx context.Context) (*earlierTable, error) {
 }
 
 func newReferenceError(cause error) error {
-	return fmt.Errorf("%w: the nodes did not confirm writer_key_file: %w", ErrUnavailable, cause)
+	return fmt.Errorf("%w: the nodes did not confirm writer_key_file and the policy: %w", ErrUnavailable, cause)
 }

@@ -114,7 +114,7 @@ func newCertificateIssueCommand() *cobra.Command {
 	set := command.Flags()
 	set.DurationVar(&flags.lifetime, "ttl", identity.DefaultLifetime, "time until the certificate expires")
 	set.StringArrayVar(&holder.grants, "allow", nil,
-		"a client's rights, such as read+write+delete:app/db or read:*; repeatable")
+		"a client's rights, such as read+write+delete+history:app/db or read:*; repeatable")
 	set.BoolVar(&holder.isOperator, "operator", false, "issue an operator certificate")
 	set.BoolVar(&holder.isMonitor, "monitor", false, "issue a certificate that can only request the status of nodes")
 	set.StringVar(&holder.provisionerSite, "provisioner", "",

@@ -77,7 +77,9 @@ func selectFlagCompletion(flag *pflag.Flag) cobra.CompletionFunc {
 	case flag.Name == "faults":
 		return completeFaultKinds
 	case flag.Name == "allow":
-		return cobra.FixedCompletions([]string{"read:", "write:", "read+write:", "read+write+delete:"}, cobra.ShellCompDirectiveNoFileComp|cobra.ShellCompDirectiveNoSpace)
+		return cobra.FixedCompletions([]string{
+			"read:", "write:", "read+write:", "read+write+delete:", "read+write+delete+history:",
+		}, cobra.ShellCompDirectiveNoFileComp|cobra.ShellCompDirectiveNoSpace)
 	case strings.HasPrefix(flag.Value.Type(), "string"):
 		return selectFileCompletion(flag.Name)
 	default:

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +15,7 @@ import (
 
 func newDeleteCommand() *cobra.Command {
 	return newActionCommand("delete", client.ActionDelete, "Delete a secret reversibly",
-		"Hide the secret of PATH. `undelete` restores it until the next put or the end of the\n"+
+		"Hide the latest version of PATH. `undelete` restores it until puts evict it, or until the end of the\n"+
 			"retention time (7 days by default). Deleting an absent secret succeeds.")
 }
 
@@ -24,7 +26,7 @@ func newUndeleteCommand() *cobra.Command {
 
 func newDestroyCommand() *cobra.Command {
 	return newActionCommand("destroy", client.ActionDestroy, "Erase a secret irreversibly",
-		"Erase the shares of PATH, deleted or not. The path keeps its version number.\n"+
+		"Erase every version of PATH, deleted or not. The path keeps its version number.\n"+
 			"Destroying an absent secret succeeds.")
 }
 
@@ -32,6 +34,7 @@ func newActionCommand(name string, action client.Action, summary, description st
 	var flags operationFlags
 	var expectedVersion uint64
 	var includesMetadata bool
+	var listedVersions []uint
 	command := &cobra.Command{
 		Use:     name + " PATH",
 		Short:   summary,
@@ -46,6 +49,13 @@ func newActionCommand(name string, action client.Action, summary, description st
 				action = client.ActionPurge
 			}
 			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
+				if command.Flags().Changed("versions") {
+					versions := make([]uint64, len(listedVersions))
+					for index, version := range listedVersions {
+						versions[index] = uint64(version)
+					}
+					return applyToVersions(ctx, vault, arguments[0], action, versions)
+				}
 				// Earlier releases document this command as the way to discard all tokens.
 				if arguments[0] == token.TablePath && action == client.ActionDestroy && expectedVersion == 0 {
 					return token.Registry{Store: embedded.ExtendClient(vault)}.RevokeAllTokens(ctx)
@@ -57,8 +67,31 @@ func newActionCommand(name string, action client.Action, summary, description st
 	}
 	flags.addFlags(command)
 	command.Flags().Uint64Var(&expectedVersion, "cas", 0, name+" only if this is the current version")
+	command.Flags().UintSliceVar(&listedVersions, "versions", nil, name+" only these versions, such as 1,2")
+	command.MarkFlagsMutuallyExclusive("cas", "versions")
 	if action == client.ActionDestroy {
 		command.Flags().BoolVar(&includesMetadata, "metadata", false, "also make the HTTP API treat PATH as never written")
+		command.MarkFlagsMutuallyExclusive("metadata", "versions")
 	}
 	return command
+}
+
+// applyToVersions fails after an undelete that has left one of versions unreadable.
+func applyToVersions(
+	ctx context.Context, vault *client.Client, path string, action client.Action, versions []uint64,
+) error {
+	if _, err := vault.ApplyToVersions(ctx, path, action, versions); err != nil || action != client.ActionUndelete {
+		return err
+	}
+	history, err := vault.GetHistory(ctx, path)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return nil //nolint:nilerr // The undelete has applied, and its caller may lack the right to read.
+	}
+	for _, version := range versions {
+		isRestored := func(info client.VersionInfo) bool { return info.Version == version && info.HasSecret() }
+		if !slices.ContainsFunc(history.Versions, isRestored) {
+			return fmt.Errorf("%w: version %d is erased or not retained", client.ErrNotFound, version)
+		}
+	}
+	return nil
 }

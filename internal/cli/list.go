@@ -38,7 +38,9 @@ func newListCommand() *cobra.Command {
 			}
 			return flags.runOperation(command.Context(), func(_ context.Context, vault *client.Client) error {
 				for limit > 0 {
-					options.Limit = min(limit, client.MaxListLimit)
+					if options.Limit = min(limit, client.MaxListLimit); options.IsDeleted {
+						options.Limit = min(limit, client.DefaultListLimit) // Each entry takes a read.
+					}
 					ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
 					page, err := vault.List(ctx, options)
 					cancel()
@@ -56,6 +58,8 @@ func newListCommand() *cobra.Command {
 	}
 	flags.addFlags(command)
 	command.Flags().BoolVarP(&options.IsRecursive, "recursive", "r", false, "list every path below PREFIX")
+	command.Flags().BoolVar(&options.IsDeleted, "deleted", false,
+		"instead list every deleted path below PREFIX that still has a version to restore")
 	command.Flags().StringVar(&options.After, "after", "", "start after this line of an earlier listing")
 	command.Flags().IntVar(&limit, "limit", 0, "largest number of lines; 0 means all")
 	command.Flags().BoolVar(&isJSON, "json", false, `print each entry as {"path": ...} on its own line`)

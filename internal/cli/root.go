@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newUndeleteCommand(), newDestroyCommand(),
+		newHistoryCommand(), newSettingsCommand(), newRollbackCommand(),
 		newListCommand(), newImportCommand(), newExportCommand(), newBackupKeyCommand(),
 		newNodeCommand(), newGatewayCommand(), newMonitorCommand(), newMapServiceCommand(), newCollectorCommand(),
 		newStatusCommand(), newRebuildCommand(), newRefreshCommand(), newRenewSparesCommand(),

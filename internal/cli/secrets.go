@@ -48,11 +48,12 @@ func (f *operationFlags) runOperation(ctx context.Context, operation func(contex
 // printSecretJSON omits an empty value.
 func printSecretJSON(output io.Writer, path string, secret client.Secret) error {
 	return json.NewEncoder(output).Encode(struct {
-		Path        string    `json:"path"`
-		Version     uint64    `json:"version"`
-		CreatedTime time.Time `json:"created_time"`
-		Value       []byte    `json:"value_base64,omitempty"`
-	}{path, secret.Version, secret.CreatedAt, secret.Value})
+		Path        string            `json:"path"`
+		Version     uint64            `json:"version"`
+		CreatedTime time.Time         `json:"created_time"`
+		Value       []byte            `json:"value_base64,omitempty"`
+		Labels      map[string]string `json:"custom_metadata,omitempty"`
+	}{path, secret.Version, secret.CreatedAt, secret.Value, secret.CustomMetadata.GetEntries()})
 }
 
 func newPutCommand() *cobra.Command {
@@ -141,15 +142,16 @@ func readSecretInput(command *cobra.Command, file string) ([]byte, error) {
 func newGetCommand() *cobra.Command {
 	var flags operationFlags
 	var isJSON bool
+	var version uint64
 	command := &cobra.Command{
 		Use:     "get PATH",
 		Short:   "Write a secret to standard output",
-		Long:    "Write the exact bytes of the latest version of PATH to standard output." + exitCodeHelp,
-		Example: "  sharevault get accounts/42 > key.bin\n  sharevault get accounts/42 --json",
+		Long:    "Write the exact bytes of one version of PATH to standard output." + exitCodeHelp,
+		Example: "  sharevault get accounts/42 > key.bin\n  sharevault get accounts/42 --version 2 --json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runOperation(command.Context(), func(ctx context.Context, vault *client.Client) error {
-				secret, err := vault.Get(ctx, arguments[0])
+				secret, err := vault.GetVersion(ctx, arguments[0], version)
 				if err != nil {
 					return err
 				}
@@ -163,6 +165,8 @@ func newGetCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
+	command.Flags().Uint64Var(&version, "version", 0,
+		"version to read; 0 is the latest, and an older one needs the right history")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the metadata and the base64 value as JSON")
 	return command
 }

@@ -50,7 +50,7 @@ type grantFlags struct {
 
 func (f *grantFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&f.grants, "allow", nil,
-		`grant, such as read+write+delete:app/db; the prefix "*" covers all paths; repeatable`)
+		`grant, such as read+write+delete+history:app/db; the prefix "*" covers all paths; repeatable`)
 	command.Flags().StringSliceVar(&f.boundCIDRs, "bound-cidr", nil,
 		"network from which requests may come, such as 192.0.2.0/24; repeatable (default: any)")
 	command.Flags().Uint32Var(&f.rateLimit, "rate-limit", 0,

@@ -65,7 +65,9 @@ func CheckRewriteRing(file string, ring *writerkey.Ring) error {
 // Vault is the part of [client.Client] that [ScanValues] uses.
 type Vault interface {
 	ScanPaths(ctx context.Context, options client.ScanOptions) (client.ScanPage, error)
-	RewriteValue(ctx context.Context, path string, shouldRewrite client.RewriteFilter) (client.KeyUsage, error)
+	RewriteValue(
+		ctx context.Context, path string, maxVersion uint64, shouldRewrite client.RewriteFilter,
+	) (client.KeyUsage, error)
 }
 
 // ScanOptions configure [ScanValues].
@@ -87,7 +89,7 @@ type WriterKeyUsage struct {
 	Failures []string `json:"failures,omitempty"`
 }
 
-// ScanValues reads every value, soft-deleted or not, which needs the right to read all paths.
+// ScanValues reads every version, soft-deleted or not, which needs the rights read and history on all paths.
 // It continues past a path that fails, and then returns an error with the usage.
 func ScanValues(ctx context.Context, vault Vault, options ScanOptions) (*WriterKeyUsage, error) {
 	usage := &WriterKeyUsage{ValueCounts: map[string]int{}}
@@ -96,11 +98,15 @@ func ScanValues(ctx context.Context, vault Vault, options ScanOptions) (*WriterK
 	workers.SetLimit(options.Concurrency)
 	err := visitPaths(ctx, vault, func(path string) {
 		workers.Go(func() error {
-			keyID, isRewritten, err := processValue(ctx, vault, path, options.RewriteRing)
-			mutex.Lock()
-			defer mutex.Unlock()
-			usage.recordResult(path, keyID, isRewritten, err)
-			return nil
+			for maxVersion := uint64(0); ; {
+				current, err := processValue(ctx, vault, path, maxVersion, options.RewriteRing)
+				mutex.Lock()
+				usage.recordResult(path, current.WriterKeyID, current.IsRewritten, err)
+				mutex.Unlock()
+				if maxVersion = current.OlderVersion; maxVersion == 0 {
+					return nil
+				}
+			}
 		})
 	})
 	if err = errors.Join(err, workers.Wait()); err == nil && usage.FailedCount > 0 {
@@ -147,11 +153,12 @@ func visitPaths(ctx context.Context, vault Vault, visit func(path string)) error
 	return nil
 }
 
-// processValue returns the ID of the key that authenticates path in the end.
-func processValue(ctx context.Context, vault Vault, path string, ring *writerkey.Ring) (keyID string, isRewritten bool, err error) {
-	var usage client.KeyUsage
+// processValue returns the final usage of the highest version of path up to maxVersion.
+func processValue(
+	ctx context.Context, vault Vault, path string, maxVersion uint64, ring *writerkey.Ring,
+) (usage client.KeyUsage, err error) {
 	err = RetryOperation(ctx, func() (err error) {
-		usage, err = vault.RewriteValue(ctx, path, func(current client.KeyUsage) (bool, error) {
+		usage, err = vault.RewriteValue(ctx, path, maxVersion, func(current client.KeyUsage) (bool, error) {
 			if ring == nil || access.IsReserved(path) {
 				return false, nil
 			}
@@ -159,7 +166,7 @@ func processValue(ctx context.Context, vault Vault, path string, ring *writerkey
 		})
 		return err
 	})
-	return usage.WriterKeyID, usage.IsRewritten, err
+	return usage, err
 }
 
 // isKeyOutdated reports whether keyID precedes the active key of ring. A later key shows that ring

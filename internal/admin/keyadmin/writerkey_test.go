@@ -26,7 +26,9 @@ func (v *keyedVault) ScanPaths(_ context.Context, options client.ScanOptions) (p
 	return page, nil
 }
 
-func (v *keyedVault) RewriteValue(_ context.Context, path string, shouldRewrite client.RewriteFilter) (usage client.KeyUsage, err error) {
+func (v *keyedVault) RewriteValue(
+	_ context.Context, path string, _ uint64, shouldRewrite client.RewriteFilter,
+) (usage client.KeyUsage, err error) {
 	usage.WriterKeyID = path
 	if usage.IsRewritten, err = shouldRewrite(usage); usage.IsRewritten {
 		v.rewrittenPaths = append(v.rewrittenPaths, path)

@@ -32,10 +32,10 @@ type CandidatePage struct {
 
 // ListCandidates returns the first page of the paths below prefix that are at or after start. Unlike
 // [Lister.ListEntries] it decides no path, and it fails only if no node answers.
-func (l *Lister) ListCandidates(ctx context.Context, prefix, start string, includesSoftDeleted bool) (CandidatePage, error) {
+func (l *Lister) ListCandidates(ctx context.Context, prefix, start string, selection Selection) (CandidatePage, error) {
 	request := ScanRequest{
 		Scope: Scope{Prefix: prefix, IsRecursive: true}, Start: start, Limit: l.getScanLimit(candidatesPerScan),
-		IncludesSoftDeleted: includesSoftDeleted,
+		Selection: selection,
 	}
 	var page CandidatePage
 	var allMissing RangeSet

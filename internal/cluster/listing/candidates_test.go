@@ -14,13 +14,13 @@ import (
 )
 
 // listCandidates joins all pages. Its lister cannot read, so an attempt to decide a path panics.
-func (c *testCluster) listCandidates(prefix string, includesSoftDeleted bool) (all CandidatePage) {
+func (c *testCluster) listCandidates(prefix string, selection Selection) (all CandidatePage) {
 	lister := Lister{
 		Map: c.clusterMap, Call: c.callNode,
 		GetPeerState: func(placement.NodeID) register.PeerState { return register.PeerState{IsAvailable: true} },
 	}
 	for {
-		page, err := lister.ListCandidates(c.t.Context(), prefix, all.Next, includesSoftDeleted)
+		page, err := lister.ListCandidates(c.t.Context(), prefix, all.Next, selection)
 		require.NoError(c.t, err)
 		all = CandidatePage{Paths: append(all.Paths, page.Paths...), MissingRanges: page.MissingRanges, Next: page.Next}
 		if all.Next == "" {
@@ -40,7 +40,7 @@ func TestCandidatesIncludeAnUnfinishedWrite(t *testing.T) {
 		c := newTestCluster(t, 4, 4)
 		c.startNodes()
 		c.setPresence("a", pathindex.Uncertain)
-		require.Equal(t, CandidatePage{Paths: []CandidatePath{{Path: "a"}}}, c.listCandidates("", false))
+		require.Equal(t, CandidatePage{Paths: []CandidatePath{{Path: "a"}}}, c.listCandidates("", SelectReadable))
 	})
 }
 
@@ -66,7 +66,7 @@ func TestCandidatesNameTheRangesWithoutAQuorum(t *testing.T) {
 			isMissing := slices.Contains(expected.MissingRanges, int(c.clusterMap.HashPath(path).GetRange()))
 			expected.Paths = append(expected.Paths, CandidatePath{Path: path, IsRangeMissing: isMissing})
 		}
-		require.Equal(t, expected, c.listCandidates("", false))
+		require.Equal(t, expected, c.listCandidates("", SelectReadable))
 	})
 }
 
@@ -81,8 +81,8 @@ func TestScanMergesSoftDeletedPathsAtEveryLimit(t *testing.T) {
 	}
 	c.setPresence(pathindex.SoftDeletedPrefix+"a/6", pathindex.Absent)
 	for limit := uint32(1); limit <= 12; limit++ {
-		scanAll := func(prefix string, includesSoftDeleted bool) (paths []string) {
-			request := ScanRequest{Scope: Scope{Prefix: prefix, IsRecursive: true}, Limit: limit, IncludesSoftDeleted: includesSoftDeleted}
+		scanAll := func(prefix string, selection Selection) (paths []string) {
+			request := ScanRequest{Scope: Scope{Prefix: prefix, IsRecursive: true}, Limit: limit, Selection: selection}
 			for {
 				reply, err := c.services[placement.NodeID{}].HandleScan(&request)
 				require.NoError(t, err)
@@ -95,9 +95,11 @@ func TestScanMergesSoftDeletedPathsAtEveryLimit(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, []string{"a/1", "a/4", "a/5", "b", "z"}, scanAll("", false))
-		require.Equal(t, []string{"0", "a/1", "a/2", "a/3", "a/4", "a/5", "b", "y", "z", "zz"}, scanAll("", true))
-		require.Equal(t, []string{"a/1", "a/2", "a/3", "a/4", "a/5"}, scanAll("a/", true))
-		require.Equal(t, []string{"sys/a", "sys/b"}, scanAll("sys/", true))
+		require.Equal(t, []string{"a/1", "a/4", "a/5", "b", "z"}, scanAll("", SelectReadable))
+		require.Equal(t, []string{"0", "a/1", "a/2", "a/3", "a/4", "a/5", "b", "y", "z", "zz"}, scanAll("", SelectAll))
+		require.Equal(t, []string{"a/1", "a/2", "a/3", "a/4", "a/5"}, scanAll("a/", SelectAll))
+		require.Equal(t, []string{"0", "a/2", "a/3", "a/4", "y", "zz"}, scanAll("", SelectDeleted))
+		require.Equal(t, []string{"a/2", "a/3", "a/4"}, scanAll("a/", SelectDeleted))
+		require.Equal(t, []string{"sys/a", "sys/b"}, scanAll("sys/", SelectAll))
 	}
 }

@@ -65,13 +65,26 @@ func (s *RangeSet) RemoveRange(index placement.RangeIndex) { s[index/8] &^= 1 <<
 // HasRange reports whether index is in s.
 func (s *RangeSet) HasRange(index placement.RangeIndex) bool { return s[index/8]&(1<<(index%8)) != 0 }
 
+// Selection names the paths of a scan.
+type Selection uint8
+
+const (
+	// SelectReadable selects the paths whose latest version is readable.
+	SelectReadable Selection = iota
+	// SelectAll adds those of SelectDeleted.
+	SelectAll
+	// SelectDeleted selects the other paths that have a version with a secret.
+	SelectDeleted
+	selectionCount
+)
+
 // ScanRequest asks a node for the entries of Scope whose paths are at or after Start.
 type ScanRequest struct {
 	Scope
 	Start string
 	Limit uint32
-	// IncludesSoftDeleted adds the paths that an undelete can restore. It needs IsRecursive.
-	IncludesSoftDeleted bool
+	// Selection needs IsRecursive, unless it is [SelectReadable].
+	Selection Selection
 }
 
 // GetType implements [protocol.Request].
@@ -83,8 +96,8 @@ func (m *ScanRequest) Code(c *codec.Codec) {
 	c.Bool(&m.IsRecursive)
 	c.String(&m.Start)
 	codec.Index(c, &m.Limit, maxScanLimit+1)
-	c.Bool(&m.IncludesSoftDeleted)
-	c.Require(m.IsRecursive || !m.IncludesSoftDeleted)
+	codec.Index(c, &m.Selection, selectionCount)
+	c.Require(m.IsRecursive || m.Selection == SelectReadable)
 	c.Require(m.Limit > 0 && (m.Prefix == "" || len(m.Prefix) > 1 && strings.HasSuffix(m.Prefix, "/")))
 }
 

@@ -45,8 +45,10 @@ func (s *Service) retainCurrentRanges(ranges *RangeSet, mapVersion uint64) {
 func (s *Service) HandleScan(request *ScanRequest) (*ScanReply, error) {
 	reply := &ScanReply{MapVersion: s.getMapVersion(), Ranges: s.GetRanges()}
 	err := s.Index.Scan(max(request.Start, request.Prefix), func(cursor *pathindex.Cursor) {
-		reply.Entries, reply.End = s.scanEntries(cursor, "", request, &reply.Ranges)
-		if request.IncludesSoftDeleted {
+		if request.Selection != SelectDeleted {
+			reply.Entries, reply.End = s.scanEntries(cursor, "", request, &reply.Ranges)
+		}
+		if request.Selection != SelectReadable {
 			cursor.SeekPath(pathindex.SoftDeletedPrefix + max(request.Start, request.Prefix))
 			entries, end := s.scanEntries(cursor, pathindex.SoftDeletedPrefix, request, &reply.Ranges)
 			reply.mergeEntries(entries, end, int(request.Limit))

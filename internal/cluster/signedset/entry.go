@@ -25,7 +25,7 @@ import (
 const (
 	// formatVersion adds kinds and horizon indexes to minFormatVersion, whose entries keep their encoding.
 	// Versions 1 and 2 are those of the token table.
-	formatVersion    = 4
+	formatVersion    = 5
 	minFormatVersion = 3
 	// signatureLabel separates entries from every other use of the signer's key.
 	signatureLabel = "sharevault signed set entry v3\x00"
@@ -54,7 +54,6 @@ const (
 	// KindMigration has one entry, which holds the token table of an earlier release, or replaces it.
 	KindMigration
 	// KindToken has one entry for each token, whose digest is the subject.
-	// A replica with [Options.OmitsTokens] lacks it and all later kinds.
 	KindToken
 	// KindRole has one entry for each name of a login role.
 	KindRole
@@ -64,8 +63,13 @@ const (
 	KindRenewals
 	// KindRevocation has one entry for each [Revocation].
 	KindRevocation
+	// KindPolicy has one entry for each setting of the mount.
+	KindPolicy
 	kindCount
 )
+
+// concernsTokens reports whether a replica with [Options.OmitsTokens] lacks k.
+func (k Kind) concernsTokens() bool { return k >= KindToken && k != KindPolicy }
 
 // Subject names an entry within its kind. It is zero for a kind with one entry.
 type Subject [sha256.Size]byte
@@ -101,7 +105,7 @@ func (m *Content) Code(c *codec.Codec) {
 	c.Bytes(&m.Payload)
 	c.Require(len(m.Payload) <= MaxPayloadSize && (!m.IsRevocation() || len(m.Payload) == 0))
 	c.Require(m.Kind != KindRevocation || m.isCanonicalRevocation())
-	c.Require(m.Kind >= KindToken || m.ExpiryUnixMilliseconds == 0)
+	c.Require(m.Kind.concernsTokens() || m.ExpiryUnixMilliseconds == 0)
 }
 
 // IsRevocation reports whether m replaces the entry of a token, or is a [Revocation].
@@ -127,11 +131,17 @@ func (m *Content) getSignedMessage(salt []byte) []byte {
 func (m *Content) isSignableBy(peer *identity.Peer) bool {
 	isCopy := m.Version == 0 && (m.Kind == KindWriterKey || m.Kind == KindMigration)
 	isMaintenance := m.Kind == kindVoters || m.Kind == kindHorizon || m.Kind == KindRenewals || m.Kind == KindRevocation
-	return peer.Role == identity.RoleOperator || IsMaintainer(peer) && (isMaintenance || isCopy)
+	return peer.Role == identity.RoleOperator || IsMaintainer(peer) && (isMaintenance || isCopy) ||
+		m.Kind == KindPolicy && MayChangePolicy(peer)
 }
 
-// getMaxCounterVersion bounds the version of a writer key or a role. The bound rises by 1 each millisecond, so
-// no signer can write a version that has no successor.
+// MayChangePolicy reports whether peer may sign a [KindPolicy]. A lower version limit erases, like a delete.
+func MayChangePolicy(peer *identity.Peer) bool {
+	return peer.Role == identity.RoleOperator || peer.Rights.AllowsEverywhere(access.WorkerPermissions)
+}
+
+// getMaxCounterVersion bounds the version of a writer key, a role or a setting. The bound rises by 1 each
+// millisecond, so no signer can write a version that has no successor.
 func getMaxCounterVersion() uint64 { return math.MaxUint32 + uint64(max(time.Now().UnixMilli(), 0)) }
 
 // IsMaintainer reports whether peer may deliver entries to nodes: an operator, or a client that may read
@@ -242,7 +252,7 @@ func (e *parsedEntry) verifySignature(salt []byte) error {
 	case e.signer.authorityRank == 0:
 		return nil // Anyone can make such a signature, so only two witnesses or a maintainer confirm this revocation.
 	case !e.isSignableBy(&e.signer.peer),
-		(e.Kind == KindWriterKey || e.Kind == KindRole) && e.Version > getMaxCounterVersion():
+		(e.Kind == KindWriterKey || e.Kind == KindRole || e.Kind == KindPolicy) && e.Version > getMaxCounterVersion():
 		return fmt.Errorf("%v may not sign version %d of an entry of kind %d", e.signer.peer, e.Version, e.Kind)
 	}
 	return e.signer.certificate.CheckSignature(x509.PureEd25519, e.getSignedMessage(salt), e.signature[:])

@@ -26,7 +26,7 @@ type Options struct {
 	MayBeRevoked func(peer identity.Peer, certificate *x509.Certificate) bool
 	// SearchMap, if set, starts a search for a later map when no node answers. It must not block.
 	SearchMap func()
-	// OmitsTokens leaves out [KindToken] and all later kinds. Such a replica cannot run [Replica.UpdateVoters].
+	// OmitsTokens leaves out tokens and what logins need. Such a replica cannot run [Replica.UpdateVoters].
 	OmitsTokens bool
 }
 

@@ -295,7 +295,7 @@ func (s *Set) fillChanges(reply *Reply, request *Request) {
 	reply.cursor = s.cursor
 	size := 0
 	for _, held := range s.log[start:] {
-		if request.omitsTokens && held.Kind >= KindToken || s.entriesByID[held.id] != held || !held.isInEffect() {
+		if request.omitsTokens && held.Kind.concernsTokens() || s.entriesByID[held.id] != held || !held.isInEffect() {
 			continue
 		}
 		if size >= pageSize {

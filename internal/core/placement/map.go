@@ -61,6 +61,9 @@ type Map struct {
 	Salt   []byte  `json:"salt"`
 	Sites  []Site  `json:"sites"`
 	Groups []Group `json:"groups"`
+	// DefaultMaxVersions is the version limit while the mount sets none. It never changes, and is 0, which
+	// counts as 1, in a cluster from a release without retained versions.
+	DefaultMaxVersions uint8 `json:"default_max_versions,omitempty"`
 	// Ranges holds the primary group of each stripe for each key range.
 	Ranges [][StripeCount]GroupID `json:"ranges"`
 	// JoinVersions holds the version at which each element of Ranges last changed.

@@ -31,7 +31,11 @@ type Client struct {
 
 // Get is [client.Client.Get].
 func (c *Client) Get(ctx context.Context, path string) (client.Secret, error) {
-	secret, err := c.Store.Get(ctx, path)
+	return c.runRead(path, func() (client.Secret, error) { return c.Store.Get(ctx, path) })
+}
+
+func (c *Client) runRead(path string, read func() (client.Secret, error)) (client.Secret, error) {
+	secret, err := read()
 	if logErr := c.appendRecord(c.newRecord("read", path), getOutcome(err), secret.Version); logErr != nil {
 		clear(secret.Value)
 		return client.Secret{}, logErr
@@ -73,7 +77,11 @@ func (c *Client) PutIf(ctx context.Context, path string, value []byte, condition
 }
 
 func (c *Client) runWrite(path string, write func() (client.Metadata, error)) (client.Metadata, error) {
-	record := c.newRecord("write", path)
+	return c.runChange("write", path, write)
+}
+
+func (c *Client) runChange(operation, path string, write func() (client.Metadata, error)) (client.Metadata, error) {
+	record := c.newRecord(operation, path)
 	if err := c.appendRecord(record, "started", 0); err != nil {
 		return client.Metadata{}, err
 	}

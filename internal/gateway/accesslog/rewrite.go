@@ -9,7 +9,9 @@ import (
 
 // Rewriter is the part of [client.Client] that a rotation of the writer key adds to a [Store].
 type Rewriter interface {
-	RewriteValue(ctx context.Context, path string, shouldRewrite client.RewriteFilter) (client.KeyUsage, error)
+	RewriteValue(
+		ctx context.Context, path string, maxVersion uint64, shouldRewrite client.RewriteFilter,
+	) (client.KeyUsage, error)
 }
 
 // RewriteClient is a [Client] that also records the operations of Rewriter.
@@ -19,10 +21,12 @@ type RewriteClient struct {
 }
 
 // RewriteValue is [client.Client.RewriteValue]. It records a read, and a write if one starts.
-func (c RewriteClient) RewriteValue(ctx context.Context, path string, shouldRewrite client.RewriteFilter) (client.KeyUsage, error) {
+func (c RewriteClient) RewriteValue(
+	ctx context.Context, path string, maxVersion uint64, shouldRewrite client.RewriteFilter,
+) (client.KeyUsage, error) {
 	// pending is the record that awaits the result of the call.
 	pending := new(c.newRecord("read", path))
-	usage, err := c.Rewriter.RewriteValue(ctx, path, func(current client.KeyUsage) (bool, error) {
+	usage, err := c.Rewriter.RewriteValue(ctx, path, maxVersion, func(current client.KeyUsage) (bool, error) {
 		read := *pending
 		pending = nil
 		if err := c.appendRecord(read, getOutcome(nil), current.Version); err != nil {

@@ -2,24 +2,25 @@ package clienttest
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/client"
 )
 
-// Delete soft-deletes the latest version of path, if there is one. It never expires.
+// Delete soft-deletes the latest version of path, if there is one.
 func (s *MemoryStore) Delete(ctx context.Context, path string) error {
 	_, err := s.ApplyAction(ctx, path, client.ActionDelete, 0)
 	return err
 }
 
-// Undelete restores a soft-deleted version.
+// Undelete restores a soft-deleted latest version.
 func (s *MemoryStore) Undelete(ctx context.Context, path string) error {
 	_, err := s.ApplyAction(ctx, path, client.ActionUndelete, 0)
 	return err
 }
 
-// Destroy erases the latest version of path, if there is one.
+// Destroy erases all versions of path.
 func (s *MemoryStore) Destroy(ctx context.Context, path string) error {
 	_, err := s.ApplyAction(ctx, path, client.ActionDestroy, 0)
 	return err
@@ -28,32 +29,57 @@ func (s *MemoryStore) Destroy(ctx context.Context, path string) error {
 // ApplyAction applies action if expectedVersion is 0 or the latest version of path.
 func (s *MemoryStore) ApplyAction(
 	_ context.Context, path string, action client.Action, expectedVersion uint64,
-) (uint64, error) {
-	if err := client.ValidatePath(path); err != nil {
-		return 0, err
+) (version uint64, err error) {
+	err = s.useRecord(path, func(r *record) error {
+		latest := r.getLatest()
+		switch {
+		case expectedVersion != 0 && expectedVersion != latest.Version:
+			return &client.ConflictError{ExpectedVersion: expectedVersion, CurrentVersion: latest.Version}
+		case action == client.ActionUndelete && (latest.Version == 0 || !latest.HasSecret()):
+			return client.ErrNotFound
+		}
+		version = latest.Version
+		r.applyAction(action, func(candidate uint64) bool { return candidate == version || action >= client.ActionDestroy })
+		if action == client.ActionPurge {
+			r.versions, r.settings = r.versions[:min(len(r.versions), 1)], client.Settings{}
+		}
+		return nil
+	})
+	return version, err
+}
+
+// ApplyToVersions applies action to those of versions that path retains.
+func (s *MemoryStore) ApplyToVersions(
+	_ context.Context, path string, action client.Action, versions []uint64,
+) (latest uint64, err error) {
+	err = s.useRecord(path, func(r *record) error {
+		latest = r.getLatest().Version
+		r.applyAction(action, func(candidate uint64) bool { return slices.Contains(versions, candidate) })
+		return nil
+	})
+	return latest, err
+}
+
+func (r *record) applyAction(action client.Action, isSelected func(version uint64) bool) {
+	for index := range r.versions {
+		v := &r.versions[index]
+		if !isSelected(v.Version) {
+			continue
+		}
+		if action >= client.ActionDestroy {
+			r.destroyedVersion = max(r.destroyedVersion, v.Version)
+		}
+		switch isSoftDeleted := v.Deletion == client.DeletionSoft; {
+		case action == client.ActionUndelete && isSoftDeleted:
+			v.DeletedAt, v.Deletion = time.Time{}, 0
+		case action == client.ActionPurge:
+			v.DeletedAt, v.Deletion = time.Now(), client.DeletionPurged
+		case action == client.ActionDelete && v.IsReadable():
+			v.DeletedAt, v.Deletion = time.Now(), client.DeletionSoft
+		case action == client.ActionDestroy && v.IsReadable():
+			v.DeletedAt, v.Deletion = time.Now(), client.DeletionDestroyed
+		case action == client.ActionDestroy && isSoftDeleted:
+			v.Deletion = client.DeletionErased
+		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current, exists := s.records[path]
-	isReadable, isSoftDeleted := exists && current.deletedAt.IsZero(), current.kind == client.DeletionSoft
-	switch {
-	case expectedVersion != 0 && expectedVersion != current.secret.Version:
-		return 0, &client.ConflictError{ExpectedVersion: expectedVersion, CurrentVersion: current.secret.Version}
-	case action == client.ActionUndelete && !isReadable && !isSoftDeleted:
-		return 0, client.ErrNotFound
-	case !exists:
-		return 0, nil
-	case action == client.ActionUndelete:
-		current = record{secret: current.secret}
-	case action == client.ActionPurge:
-		current.deletedAt, current.kind = time.Now(), client.DeletionPurged
-	case action == client.ActionDelete && isReadable:
-		current.deletedAt, current.kind = time.Now(), client.DeletionSoft
-	case action == client.ActionDestroy && isReadable:
-		current.deletedAt, current.kind = time.Now(), client.DeletionDestroyed
-	case action == client.ActionDestroy && isSoftDeleted:
-		current.kind = client.DeletionErased
-	}
-	s.records[path] = current
-	return current.secret.Version, nil
 }

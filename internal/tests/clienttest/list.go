@@ -21,7 +21,7 @@ func (s *MemoryStore) List(_ context.Context, options client.ListOptions) (clien
 	var names []string
 	for path, current := range s.records {
 		rest, isBelow := strings.CutPrefix(path, prefix)
-		if !isBelow || !current.deletedAt.IsZero() || prefix == "" && access.IsReserved(path) {
+		if !isBelow || !current.isReadable() || prefix == "" && access.IsReserved(path) {
 			continue
 		}
 		if directory, _, isNested := strings.Cut(rest, "/"); isNested && !options.IsRecursive {

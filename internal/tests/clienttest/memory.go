@@ -4,97 +4,177 @@ package clienttest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/wayward-custody/sharevault/client"
 )
 
-type record struct {
-	secret    client.Secret
-	deletedAt time.Time
-	kind      client.DeletionKind
+type storedVersion struct {
+	client.VersionInfo
+	value []byte
 }
 
-// MemoryStore has the operations and errors of client.Client, and is
-// linearizable. The zero value is an empty store.
+type record struct {
+	// versions starts with the latest. After a purge it has only that.
+	versions         []storedVersion
+	settings         client.Settings
+	destroyedVersion uint64
+}
+
+// getLatest returns version 0 if r was never written.
+func (r *record) getLatest() storedVersion {
+	if len(r.versions) == 0 {
+		return storedVersion{}
+	}
+	return r.versions[0]
+}
+
+func (r *record) isReadable() bool { return len(r.versions) > 0 && r.versions[0].IsReadable() }
+
+func (r *record) isPurged() bool { return r.getLatest().Deletion == client.DeletionPurged }
+
+// MemoryStore has the operations and errors of client.Client, and is linearizable. Nothing in it expires, and
+// it keeps no version beyond the limit. The zero value is an empty store that keeps 1 version.
 type MemoryStore struct {
 	mutex   sync.Mutex
-	records map[string]record
+	records map[string]*record
+	policy  client.Policy
 }
 
-// Get returns the latest version of path.
-func (s *MemoryStore) Get(_ context.Context, path string) (client.Secret, error) {
+// useRecord calls use with the lock held.
+func (s *MemoryStore) useRecord(path string, use func(*record) error) error {
 	if err := client.ValidatePath(path); err != nil {
-		return client.Secret{}, err
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current, exists := s.records[path]
-	switch {
-	case !exists:
-		return client.Secret{}, client.ErrNotFound
-	case !current.deletedAt.IsZero():
-		return client.Secret{}, &client.DeletedError{Metadata: current.secret.Metadata, DeletedAt: current.deletedAt, Kind: current.kind}
-	default:
-		return client.Secret{Metadata: current.secret.Metadata, Value: bytes.Clone(current.secret.Value)}, nil
+	if s.records == nil {
+		s.records = map[string]*record{}
 	}
+	if s.records[path] == nil {
+		s.records[path] = &record{}
+	}
+	return use(s.records[path])
+}
+
+// Get returns the latest version of path.
+func (s *MemoryStore) Get(ctx context.Context, path string) (client.Secret, error) {
+	return s.GetVersion(ctx, path, 0)
+}
+
+// GetVersion returns version of path, or the latest for 0.
+func (s *MemoryStore) GetVersion(_ context.Context, path string, version uint64) (secret client.Secret, err error) {
+	err = s.useRecord(path, func(r *record) error {
+		secret, err = r.readVersion(version)
+		return err
+	})
+	return secret, err
+}
+
+// GetForUpdate is Get that also reports whether a put needs a condition.
+func (s *MemoryStore) GetForUpdate(_ context.Context, path string) (secret client.Secret, requiresCAS bool, err error) {
+	err = s.useRecord(path, func(r *record) error {
+		requiresCAS = s.policy.RequiresCAS || r.settings.RequiresCAS
+		secret, err = r.readVersion(0)
+		return err
+	})
+	return secret, requiresCAS, err
+}
+
+func (r *record) readVersion(version uint64) (client.Secret, error) {
+	index := slices.IndexFunc(r.versions, func(v storedVersion) bool { return version == 0 || v.Version == version })
+	if index < 0 {
+		return client.Secret{}, client.ErrNotFound
+	}
+	found := r.versions[index]
+	metadata := r.getMetadata(found.VersionInfo)
+	if !found.IsReadable() {
+		return client.Secret{}, &client.DeletedError{Metadata: metadata, DeletedAt: found.DeletedAt, Kind: found.Deletion}
+	}
+	return client.Secret{Metadata: metadata, Value: bytes.Clone(found.value)}, nil
+}
+
+func (r *record) getMetadata(info client.VersionInfo) client.Metadata {
+	return client.Metadata{Version: info.Version, CreatedAt: info.CreatedAt, CustomMetadata: r.settings.CustomMetadata}
 }
 
 // Put stores value as the next version of path.
 func (s *MemoryStore) Put(_ context.Context, path string, value []byte) (client.Metadata, error) {
-	return s.storeValue(path, value, nil)
+	return s.storeValue(path, value, client.Metadata{}, func(r *record) error {
+		if s.policy.RequiresCAS || r.settings.RequiresCAS {
+			return client.ErrCASRequired
+		}
+		return nil
+	})
 }
 
 // CheckAndSet is Put if the current version of path is expectedVersion.
-func (s *MemoryStore) CheckAndSet(_ context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
-	return s.storeValue(path, value, &client.Condition{Version: expectedVersion})
+func (s *MemoryStore) CheckAndSet(
+	ctx context.Context, path string, value []byte, expectedVersion uint64,
+) (client.Metadata, error) {
+	return s.PutIf(ctx, path, value, client.Condition{Version: expectedVersion})
 }
 
 // Replace is CheckAndSet that also conflicts if the version is deleted.
-func (s *MemoryStore) Replace(_ context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
-	return s.storeValue(path, value, &client.Condition{Version: expectedVersion, State: client.StateReadable})
+func (s *MemoryStore) Replace(
+	ctx context.Context, path string, value []byte, expectedVersion uint64,
+) (client.Metadata, error) {
+	return s.PutIf(ctx, path, value, client.Condition{Version: expectedVersion, State: client.StateReadable})
 }
 
 // PutIf is Put if path meets condition.
-func (s *MemoryStore) PutIf(_ context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error) {
-	return s.storeValue(path, value, &condition)
-}
-
-// checkCondition returns a [*client.ConflictError] unless condition is nil or r meets it.
-func (r record) checkCondition(condition *client.Condition) error {
-	if condition == nil {
+func (s *MemoryStore) PutIf(
+	_ context.Context, path string, value []byte, condition client.Condition,
+) (client.Metadata, error) {
+	return s.storeValue(path, value, client.Metadata{}, func(r *record) error {
+		version, state := r.getLatest().Version, condition.State
+		if state == client.StatePurgedAsUnwritten && r.isPurged() {
+			version = 0
+		}
+		if condition.Version != version || state == client.StateReadable && !r.isReadable() ||
+			state == client.StateUnreadable && r.isReadable() {
+			return &client.ConflictError{ExpectedVersion: condition.Version, CurrentVersion: version, RequiredState: state}
+		}
 		return nil
-	}
-	version, state := r.secret.Version, condition.State
-	isReadable := version > 0 && r.deletedAt.IsZero()
-	if state == client.StatePurgedAsUnwritten && r.kind == client.DeletionPurged {
-		version = 0
-	}
-	if condition.Version != version || state == client.StateReadable && !isReadable || state == client.StateUnreadable && isReadable {
-		return &client.ConflictError{ExpectedVersion: condition.Version, CurrentVersion: version, RequiredState: state}
-	}
-	return nil
+	})
 }
 
-func (s *MemoryStore) storeValue(path string, value []byte, condition *client.Condition) (client.Metadata, error) {
-	if err := client.ValidatePath(path); err != nil {
-		return client.Metadata{}, err
-	}
-	if len(value) == 0 || len(value) > client.MaxSecretSize {
-		return client.Metadata{}, client.ErrInvalidSize
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	currentVersion := s.records[path].secret.Version
-	if err := s.records[path].checkCondition(condition); err != nil {
-		return client.Metadata{}, err
-	}
-	if s.records == nil {
-		s.records = map[string]record{}
-	}
-	metadata := client.Metadata{Version: currentVersion + 1, CreatedAt: time.Now()}
-	s.records[path] = record{secret: client.Secret{Metadata: metadata, Value: bytes.Clone(value)}}
-	return metadata, nil
+// PutImported is Put with the number and the creation time in original.
+func (s *MemoryStore) PutImported(
+	_ context.Context, path string, value []byte, original client.Metadata,
+) (client.Metadata, error) {
+	return s.storeValue(path, value, original, func(r *record) error {
+		if latest := r.getLatest().Version; original.Version <= latest {
+			return &client.ConflictError{ExpectedVersion: original.Version - 1, CurrentVersion: latest}
+		}
+		return nil
+	})
+}
+
+func (s *MemoryStore) storeValue(
+	path string, value []byte, original client.Metadata, checkCondition func(*record) error,
+) (metadata client.Metadata, err error) {
+	err = s.useRecord(path, func(r *record) error {
+		if err := cmp.Or(client.ValidateValue(value), checkCondition(r)); err != nil {
+			return err
+		}
+		info := client.VersionInfo{
+			Version: cmp.Or(original.Version, r.getLatest().Version+1), CreatedAt: cmp.Or(original.CreatedAt, time.Now()),
+		}
+		if r.isPurged() {
+			r.versions = nil
+		} else if len(r.versions) > 0 {
+			r.versions[0].ReplacedAt = info.CreatedAt
+		}
+		limit := uint64(s.getPolicyLocked().GetVersionLimit(r.settings))
+		r.versions = slices.DeleteFunc(slices.Insert(r.versions, 0, storedVersion{info, bytes.Clone(value)}),
+			func(v storedVersion) bool { return info.Version-v.Version >= limit })
+		metadata = r.getMetadata(info)
+		return nil
+	})
+	return metadata, err
 }

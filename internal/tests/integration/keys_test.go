@@ -130,7 +130,7 @@ func (f *keyFixture) rotateWriterKey() {
 		for index := range loadPathCount {
 			path := fmt.Sprintf("load/%d", index)
 			// Unlike Get, this also reports the key of a soft-deleted value.
-			secret, err := f.user.client.RewriteValue(f.t.Context(), path, func(client.KeyUsage) (bool, error) { return false, nil })
+			secret, err := f.user.client.RewriteValue(f.t.Context(), path, 0, func(client.KeyUsage) (bool, error) { return false, nil })
 			if secret.WriterKeyID != newID && !errors.Is(err, client.ErrNotFound) {
 				return fmt.Errorf("%s is under key %q (error %w)", path, secret.WriterKeyID, err)
 			}
@@ -243,8 +243,10 @@ type racingVault struct {
 	changes sync.Map
 }
 
-func (v *racingVault) RewriteValue(ctx context.Context, path string, shouldRewrite client.RewriteFilter) (client.KeyUsage, error) {
-	return v.Client.RewriteValue(ctx, path, func(current client.KeyUsage) (bool, error) {
+func (v *racingVault) RewriteValue(
+	ctx context.Context, path string, maxVersion uint64, shouldRewrite client.RewriteFilter,
+) (client.KeyUsage, error) {
+	return v.Client.RewriteValue(ctx, path, maxVersion, func(current client.KeyUsage) (bool, error) {
 		if change, isPending := v.changes.LoadAndDelete(path); isPending {
 			if err := repeatWhileUnavailable(ctx, change.(func() error)); err != nil {
 				return false, err

@@ -88,7 +88,7 @@ func TestForeignOrOutdatedRingWritesNothing(t *testing.T) {
 			requireRefusal(name)
 		}
 		outdated := c.openClientWithRing("previous.keys", identity.RoleClient)
-		_, err = outdated.RewriteValue(t.Context(), "path", func(client.KeyUsage) (bool, error) { return true, nil })
+		_, err = outdated.RewriteValue(t.Context(), "path", 0, func(client.KeyUsage) (bool, error) { return true, nil })
 		require.ErrorIs(t, err, client.ErrUnauthenticated)
 		c.verifySecrets(c.client, secrets)
 

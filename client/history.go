@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wayward-custody/sharevault/internal/core/access"
+	"github.com/wayward-custody/sharevault/internal/core/register"
+)
+
+// VersionInfo describes one version of a [History].
+type VersionInfo struct {
+	Version   uint64
+	CreatedAt time.Time
+	// ReplacedAt is the creation time of the next version. It is zero for the latest.
+	ReplacedAt time.Time
+	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
+	DeletedAt time.Time
+	Deletion  DeletionKind
+	// ExpiresAt is the time from which the shares are erased, or zero if they are kept or already erased.
+	ExpiresAt time.Time
+	// PutID identifies the put that created the version. See [VersionInfo.HasMarker].
+	PutID [16]byte
+}
+
+// IsReadable reports whether [Client.GetVersion] returns the version.
+func (v VersionInfo) IsReadable() bool { return v.DeletedAt.IsZero() }
+
+// HasSecret reports whether the version is readable, or can be undeleted.
+func (v VersionInfo) HasSecret() bool { return v.IsReadable() || v.Deletion == DeletionSoft }
+
+// History is the state of a path without its secrets.
+type History struct {
+	// Versions starts with the latest version. It is empty if the path has only settings.
+	Versions []VersionInfo
+	Settings Settings
+	// DestroyedVersion is the highest version that was ever destroyed or purged.
+	DestroyedVersion uint64
+}
+
+// GetHistory returns the retained versions and the settings of path. It needs only the right to read, and
+// transfers no share. It fails with [ErrNotFound] if the path has neither.
+func (c *Client) GetHistory(ctx context.Context, path string) (History, error) {
+	result, err := c.runRead(ctx, path, func(ctx context.Context) *register.ReaderResult {
+		return c.coordinator.ReadHistory(ctx, path)
+	})
+	if err != nil {
+		return History{}, err
+	}
+	state := result.State
+	history := newHistory(state)
+	switch {
+	case len(history.Versions) > 0 || state.Settings.Revision > 0:
+		return history, nil
+	case state.Version == 0:
+		return History{}, ErrNotFound
+	default:
+		return History{}, newDeletedError(&state.Value, newMetadata(result))
+	}
+}
+
+func newHistory(state *register.State) History {
+	history := History{Settings: newSettings(state), DestroyedVersion: state.DestroyedVersion}
+	if state.Version != 0 && state.Deletion != register.DeletionPurged {
+		history.Versions = append(history.Versions, newVersionInfo(&state.Value))
+	}
+	for _, retained := range state.Retained {
+		info, expiresAt := newVersionInfo(&retained.Value), convertTimestamp(retained.ExpiresAt)
+		info.ReplacedAt = convertTimestamp(retained.ReplacedAt)
+		if info.IsReadable() || info.HasSecret() && expiresAt.Before(info.ExpiresAt) {
+			info.ExpiresAt = expiresAt
+		}
+		history.Versions = append(history.Versions, info)
+	}
+	return history
+}
+
+func newVersionInfo(value *register.Value) VersionInfo {
+	info := VersionInfo{
+		Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt), PutID: value.GetPayloadWriteID(),
+	}
+	if !value.IsReadable() {
+		info.DeletedAt, info.Deletion = convertTimestamp(value.DeletedAt), DeletionKind(value.Deletion)
+	}
+	if value.IsSoftDeleted() {
+		info.ExpiresAt = convertTimestamp(value.RetainedUntil)
+	}
+	return info
+}
+
+// GetVersion is [Client.Get] for one version, or for the latest if version is 0. A replaced version also needs the
+// history right. It fails with [ErrNotFound] if the version is deleted, no longer retained or not yet written.
+func (c *Client) GetVersion(ctx context.Context, path string, version uint64) (Secret, error) {
+	denial := c.checkRights(access.History, path)
+	isPlainRead := version == 0 || denial != nil
+	result, err := c.runRead(ctx, path, func(ctx context.Context) *register.ReaderResult {
+		if isPlainRead {
+			return c.readLatest(ctx, path)
+		}
+		return c.coordinator.ReadVersion(ctx, path, version, false)
+	})
+	if err != nil {
+		return Secret{}, err
+	}
+	latest := &result.Value
+	if result.State != nil {
+		latest = &result.State.Value
+	}
+	if version == 0 || version == result.Value.Version {
+		return c.openSecret(path, result, false)
+	}
+	switch clear(result.Secret); {
+	case latest.Version == 0 || latest.Deletion == register.DeletionPurged:
+		return Secret{}, ErrNotFound
+	case version < latest.Version && denial != nil:
+		return Secret{}, denial
+	default:
+		return Secret{}, fmt.Errorf("%w: version %d is not retained; the latest is %d", ErrNotFound, version, latest.Version)
+	}
+}
+
+// GetForUpdate is [Client.Get] for a server that turns a request into a read and a check-and-set. requiresCAS is
+// true if the [Policy] or the [Settings] of path would refuse a [Client.Put], also if err is a [*DeletedError].
+func (c *Client) GetForUpdate(ctx context.Context, path string) (secret Secret, requiresCAS bool, err error) {
+	policy, err := c.GetPolicy(ctx, MaxPolicyAge)
+	if err != nil {
+		return Secret{}, false, err
+	}
+	secret, history, err := c.GetWithHistory(ctx, path)
+	return secret, policy.RequiresCAS || history.Settings.RequiresCAS, err
+}
+
+// GetWithHistory is [Client.Get] and [Client.GetHistory] in one read. The history is also valid with [ErrNotFound].
+func (c *Client) GetWithHistory(ctx context.Context, path string) (Secret, History, error) {
+	result, err := c.runRead(ctx, path, func(ctx context.Context) *register.ReaderResult {
+		return c.coordinator.ReadVersion(ctx, path, 0, false)
+	})
+	if err != nil {
+		return Secret{}, History{}, err
+	}
+	secret, err := c.openSecret(path, result, false)
+	return secret, newHistory(result.State), err
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
+	"github.com/wayward-custody/sharevault/internal/core/access"
+	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/security/writerkey"
+)
+
+const (
+	// MaxPolicyAge is the time within which every writer applies a change of the [Policy].
+	MaxPolicyAge = writerkey.MaxReferenceAge
+	// DefaultVersionRetention is the time for which a replaced version is kept, unless the [Policy] sets another.
+	DefaultVersionRetention = time.Duration(register.DefaultRetention) * time.Microsecond
+
+	minVersionRetention = time.Second
+	maxVersionRetention = time.Duration(register.MaxRetention) * time.Microsecond
+)
+
+// Policy holds the settings that apply to all paths. The HTTP API calls it the configuration of the mount.
+type Policy struct {
+	// MaxVersions is the number of versions that a put keeps, with the latest. 0 selects DefaultMaxVersions.
+	MaxVersions int
+	// DefaultMaxVersions is 3, or 1 in a cluster from a release without retained versions.
+	DefaultMaxVersions int
+	// RequiresCAS makes each put without a condition fail with [ErrCASRequired].
+	RequiresCAS bool
+	// VersionRetention is the time for which a put keeps the version that it replaces.
+	VersionRetention time.Duration
+}
+
+// GetVersionLimit returns the number of versions that a put keeps in a path with settings.
+func (p Policy) GetVersionLimit(settings Settings) int {
+	return cmp.Or(settings.MaxVersions, p.MaxVersions, p.DefaultMaxVersions)
+}
+
+// PolicyChange holds new values for a [Policy]. A nil field changes nothing, and 0 selects the default.
+type PolicyChange struct {
+	MaxVersions      *int
+	RequiresCAS      *bool
+	VersionRetention *time.Duration
+}
+
+// policyField is the subject of an entry. Each field has its own, so concurrent changes of two fields both apply.
+// The values are part of the format.
+type policyField uint8
+
+const (
+	fieldMaxVersions policyField = iota
+	fieldRequiresCAS
+	fieldRetentionMicroseconds
+)
+
+func (f policyField) getKey() signedset.Key {
+	return signedset.Key{Kind: signedset.KindPolicy, Subject: signedset.Subject{byte(f)}}
+}
+
+// readValue returns 0 if set lacks f, and at most limit.
+func (f policyField) readValue(set *signedset.Replica, limit uint64) (value uint64) {
+	if entry := set.GetEntry(f.getKey()); entry != nil {
+		value, _ = binary.Uvarint(entry.Payload)
+	}
+	return min(value, limit)
+}
+
+func (f policyField) planEntry(set *signedset.Replica, value uint64) signedset.Content {
+	content := signedset.Content{Key: f.getKey(), Version: 1, Payload: binary.AppendUvarint(nil, value)}
+	if entry := set.GetEntry(content.Key); entry != nil {
+		content.Version += entry.Version
+	}
+	// An entry that has ended with its authority is absent here, but the clock exceeds its version.
+	content.Version = max(content.Version, uint64(time.Now().UnixMilli()))
+	return content
+}
+
+func (c *Client) decodePolicy(set *signedset.Replica) Policy {
+	retention := time.Duration(fieldRetentionMicroseconds.readValue(set, uint64(register.MaxRetention))) * time.Microsecond
+	return Policy{
+		MaxVersions:        int(fieldMaxVersions.readValue(set, MaxVersionLimit)),
+		DefaultMaxVersions: min(max(int(c.clusterMap.Get().DefaultMaxVersions), 1), MaxVersionLimit),
+		RequiresCAS:        fieldRequiresCAS.readValue(set, 1) == 1,
+		VersionRetention:   cmp.Or(retention, DefaultVersionRetention),
+	}
+}
+
+// GetPolicy returns a policy that has every change that was acknowledged over maxAge before the call. It needs half
+// of the sites, unless the client has read the policy within maxAge.
+func (c *Client) GetPolicy(ctx context.Context, maxAge time.Duration) (Policy, error) {
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	state, err := c.getReference(ctx, time.Now().Add(-maxAge))
+	if err != nil {
+		return Policy{}, err
+	}
+	return state.policy, nil
+}
+
+// getCommandPolicy returns the policy of a command that starts now.
+func (c *Client) getCommandPolicy(ctx context.Context) (register.Policy, error) {
+	policy, err := c.GetPolicy(ctx, MaxPolicyAge)
+	return register.Policy{
+		MaxVersions: uint8(policy.GetVersionLimit(Settings{})), RequiresCAS: policy.RequiresCAS,
+		Retention: register.Timestamp(policy.VersionRetention.Microseconds()),
+	}, err
+}
+
+// UpdatePolicy applies change to this client's later writes, and within [MaxPolicyAge] to those of all others. It
+// needs an operator, or the rights to read, write and delete all paths. After [ErrIndeterminate], repeat it.
+func (c *Client) UpdatePolicy(ctx context.Context, change PolicyChange) error {
+	if err := validateVersionLimit(change.MaxVersions); err != nil {
+		return err
+	}
+	if retention := change.VersionRetention; retention != nil && *retention != 0 &&
+		(*retention < minVersionRetention || *retention > maxVersionRetention) {
+		return fmt.Errorf("%w: the version retention is %v, expected %v to %v",
+			ErrInvalidSetting, *retention, minVersionRetention, maxVersionRetention)
+	}
+	if peer := c.pool.GetCredentials().GetPeer(); !signedset.MayChangePolicy(&peer) {
+		return fmt.Errorf("%w: the certificate of %v lacks the rights %v on all paths",
+			ErrPermissionDenied, peer, access.WorkerPermissions)
+	}
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	if _, err := c.getReference(ctx, time.Now()); err != nil {
+		return err
+	}
+	set := c.keyReference.signedSet
+	contents := change.planEntries(set)
+	if len(contents) == 0 {
+		return nil
+	}
+	err := set.WriteEntries(ctx, set.SignEntries(contents...)...)
+	if err == nil {
+		_, err = c.getReference(ctx, time.Now())
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the change of the policy may take effect: %v", ErrIndeterminate, err.Error())
+	}
+	return nil
+}
+
+func (p PolicyChange) planEntries(set *signedset.Replica) (contents []signedset.Content) {
+	if p.MaxVersions != nil {
+		contents = append(contents, fieldMaxVersions.planEntry(set, uint64(*p.MaxVersions)))
+	}
+	if p.RequiresCAS != nil {
+		var value uint64
+		if *p.RequiresCAS {
+			value = 1
+		}
+		contents = append(contents, fieldRequiresCAS.planEntry(set, value))
+	}
+	if p.VersionRetention != nil {
+		contents = append(contents, fieldRetentionMicroseconds.planEntry(set, uint64(p.VersionRetention.Microseconds())))
+	}
+	return contents
+}

@@ -1,0 +1,75 @@
+package accesslog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wayward-custody/sharevault/client"
+)
+
+// VersionStore is the part of [client.Client] that a rollback adds to a [Store].
+type VersionStore interface {
+	GetHistory(ctx context.Context, path string) (client.History, error)
+	GetVersion(ctx context.Context, path string, version uint64) (client.Secret, error)
+	PutMarked(ctx context.Context, path string, value []byte, version uint64, marker string) (client.Metadata, error)
+	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
+	ApplyToVersions(ctx context.Context, path string, action client.Action, versions []uint64) (uint64, error)
+}
+
+// VersionClient is a [Client] that also records the operations of Versions.
+type VersionClient struct {
+	*Client
+	Versions VersionStore
+}
+
+var actionNames = map[client.Action]string{
+	client.ActionDelete: "delete", client.ActionUndelete: "undelete",
+	client.ActionDestroy: "destroy", client.ActionPurge: "purge",
+}
+
+// GetHistory is [client.Client.GetHistory].
+func (c VersionClient) GetHistory(ctx context.Context, path string) (client.History, error) {
+	history, err := c.Versions.GetHistory(ctx, path)
+	if logErr := c.appendRecord(c.newRecord("metadata", path), getOutcome(err), 0); logErr != nil {
+		return client.History{}, logErr
+	}
+	return history, err
+}
+
+// GetVersion is [client.Client.GetVersion].
+func (c VersionClient) GetVersion(ctx context.Context, path string, version uint64) (client.Secret, error) {
+	return c.runRead(path, func() (client.Secret, error) { return c.Versions.GetVersion(ctx, path, version) })
+}
+
+// PutMarked is [client.Client.PutMarked].
+func (c VersionClient) PutMarked(
+	ctx context.Context, path string, value []byte, version uint64, marker string,
+) (client.Metadata, error) {
+	return c.runWrite(path, func() (client.Metadata, error) {
+		return c.Versions.PutMarked(ctx, path, value, version, marker)
+	})
+}
+
+// ApplyAction is [client.Client.ApplyAction].
+func (c VersionClient) ApplyAction(
+	ctx context.Context, path string, action client.Action, expectedVersion uint64,
+) (uint64, error) {
+	metadata, err := c.runChange(actionNames[action], path, func() (client.Metadata, error) {
+		version, err := c.Versions.ApplyAction(ctx, path, action, expectedVersion)
+		return client.Metadata{Version: version}, err
+	})
+	return metadata.Version, err
+}
+
+// ApplyToVersions is [client.Client.ApplyToVersions]. Its record has the highest of versions.
+func (c VersionClient) ApplyToVersions(
+	ctx context.Context, path string, action client.Action, versions []uint64,
+) (latest uint64, err error) {
+	_, err = c.runChange(actionNames[action], path, func() (client.Metadata, error) {
+		if latest, err = c.Versions.ApplyToVersions(ctx, path, action, versions); err != nil {
+			return client.Metadata{}, err
+		}
+		return client.Metadata{Version: slices.Max(versions)}, nil
+	})
+	return latest, err
+}
