@@ -1,15 +1,8 @@
 #!/bin/sh
 # Makes KV version 2 calls with the vault CLI, and prints a transcript that is the
 # same for every compatible server.
-
-# run_vault PATTERN ARGUMENT... prints the exit code and the parts of the output that match PATTERN.
-run_vault() {
-  pattern=$1
-  shift
-  output=$(vault "$@" 2>&1)
-  echo "vault $*: exit $?"
-  printf '%s\n' "$output" | grep -Eo -- "$pattern" | tr -s ' '
-}
+# shellcheck source=compatibility/run_vault.sh
+. "$(dirname "$0")/run_vault.sh"
 
 run_vault '^(Initialized|Sealed) .*' status
 run_vault 'No value found.*' kv get secret/cli/a

@@ -89,6 +89,7 @@ func main() {
 		secret, err = kv.Get(ctx, "go/a")
 		printResult("get", secret, err)
 	}
+	runVersionCalls(ctx, kv)
 	client.SetToken("unknown")
 	secret, err = kv.Get(ctx, "go/b/c d")
 	printResult("get with an unknown token", secret, err)

@@ -79,13 +79,16 @@ func classifyError(err error, isWrite bool) *responseError {
 		return &responseError{http.StatusForbidden, classDenied, err.Error()}
 	case errors.Is(err, client.ErrNotFound):
 		return &responseError{http.StatusNotFound, classNotFound, ""}
+	case errors.Is(err, client.ErrCASRequired):
+		return &responseError{http.StatusBadRequest, classConflict, "check-and-set parameter required for this call"}
 	case errors.Is(err, client.ErrConflict):
 		message := "check-and-set parameter did not match the current version"
 		if conflict, hasVersion := errors.AsType[*client.ConflictError](err); hasVersion {
 			message += fmt.Sprintf(" (current version is %d)", conflict.CurrentVersion)
 		}
 		return &responseError{http.StatusBadRequest, classConflict, message}
-	case errors.Is(err, client.ErrInvalidPath), errors.Is(err, client.ErrInvalidSize):
+	case errors.Is(err, client.ErrInvalidPath), errors.Is(err, client.ErrInvalidSize),
+		errors.Is(err, client.ErrInvalidSetting):
 		return &responseError{http.StatusBadRequest, classInvalid, err.Error()}
 	case errors.Is(err, client.ErrOverloaded):
 		return &responseError{statusRefused, classOverloaded, err.Error()}

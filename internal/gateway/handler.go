@@ -32,6 +32,13 @@ type Store interface {
 	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
+	GetVersion(ctx context.Context, path string, version uint64) (client.Secret, error)
+	GetForUpdate(ctx context.Context, path string) (secret client.Secret, requiresCAS bool, err error)
+	GetHistory(ctx context.Context, path string) (client.History, error)
+	ApplyToVersions(ctx context.Context, path string, action client.Action, versions []uint64) (uint64, error)
+	UpdateSettings(ctx context.Context, path string, change client.SettingsChange) error
+	GetPolicy(ctx context.Context, maxAge time.Duration) (client.Policy, error)
+	UpdatePolicy(ctx context.Context, change client.PolicyChange) error
 }
 
 // capacityChecker is a [Store] that can refuse a change before its body is parsed and its start is logged.
@@ -99,6 +106,10 @@ func (e *exchange) routeRequest() error {
 	endpoint, path, _ := strings.Cut(mountPath, "/")
 	selected, isSupported := findOperation(endpoint, e.request.Method)
 	pathErr := client.ValidatePath(path)
+	if endpoint == "config" {
+		// Its empty path needs rights on all paths.
+		isSupported, pathErr = isSupported && path == "", nil
+	}
 	var queryErr error
 	e.query, queryErr = parseQuery(e.request)
 	isListing := e.query.isListing
@@ -191,6 +202,14 @@ var operations = map[route]operation{
 	{"delete", http.MethodPost}:     {"delete", access.Delete, newVersionsHandler(client.ActionDelete), true, nil},
 	{"undelete", http.MethodPost}:   {"undelete", access.Write, newVersionsHandler(client.ActionUndelete), true, nil},
 	{"destroy", http.MethodPost}:    {"destroy", access.Delete, newVersionsHandler(client.ActionDestroy), true, nil},
+
+	{"metadata", http.MethodPost}:  {"configure", access.Write, (*exchange).servePutMetadata, true, nil},
+	{"metadata", http.MethodPatch}: {"configure", access.Read | access.Write, (*exchange).servePatchMetadata, true, nil},
+	{"config", http.MethodGet}:     {"read-mount", access.Read, (*exchange).serveConfiguration, false, nil},
+	// A lower version limit erases versions of every path.
+	{"config", http.MethodPost}: {
+		"configure-mount", access.Write | access.Delete, (*exchange).servePutConfiguration, true, nil,
+	},
 }
 
 func findOperation(endpoint, method string) (selected operation, isSupported bool) {

@@ -48,7 +48,7 @@ func TestRequestSequence(t *testing.T) {
 		{"PATCH", data, `{"data":{"k":null,"n":{"y":[3]}}}`, 200, `"version":2}`},
 		{"PATCH", data, `{"data":{"k":1},"options":{"cas":1}}`, 400, "did not match"},
 		{"GET", data + "?version=2", "", 200, `{"data":{"n":{"x":"<","y":[3]}},`},
-		{"GET", data + "?version=1", "", 400, "keeps only the latest version"},
+		{"GET", data + "?version=1", "", 404, `{"errors":[]}`},
 		{"GET", data + "?version=3", "", 404, `{"errors":[]}`},
 		{"GET", data + "?version=x", "", 400, "not a non-negative integer"},
 		{"GET", "secret/metadata/a/b", "", 200, `"current_version":2`},
@@ -74,7 +74,7 @@ func TestRequestSequence(t *testing.T) {
 		{"GET", "secret/data/", "", 400, "invalid path"},
 		{"LIST", "secret/metadata/a", "", 200, `"keys":["b"]`},
 		{"GET", "secret/data/a/b?list=true", "", 405, "unsupported operation"},
-		{"PUT", "secret/metadata/a/b", `{"max_versions":5}`, 405, "unsupported operation"},
+		{"PUT", "secret/metadata/a/b", `{"max_versions":5}`, 204, ""},
 		{"GET", "sys/policies", "", 405, "unsupported operation"},
 		{"GET", "sys/internal/ui/mounts/secret/a/b", "", 200, `"options":{"version":"2"}`},
 		{"GET", "sys/internal/ui/mounts/kv/a", "", 400, "does not exist"},
@@ -137,6 +137,11 @@ type failingStore struct {
 	getError func() error
 }
 
+func (s *failingStore) GetForUpdate(ctx context.Context, path string) (client.Secret, bool, error) {
+	secret, err := s.Get(ctx, path)
+	return secret, false, err
+}
+
 func (s *failingStore) Get(context.Context, string) (client.Secret, error) {
 	return client.Secret{}, s.getError()
 }
@@ -187,9 +192,9 @@ func TestInFlightLimitRefusesAtOnce(t *testing.T) {
 // deletingStore deletes a path directly after each read of it.
 type deletingStore struct{ clienttest.MemoryStore }
 
-func (s *deletingStore) Get(ctx context.Context, path string) (client.Secret, error) {
-	secret, err := s.MemoryStore.Get(ctx, path)
-	return secret, errors.Join(err, s.Delete(ctx, path))
+func (s *deletingStore) GetForUpdate(ctx context.Context, path string) (client.Secret, bool, error) {
+	secret, err := s.Get(ctx, path)
+	return secret, false, errors.Join(err, s.Delete(ctx, path))
 }
 
 func TestPatchDoesNotUndoAConcurrentDelete(t *testing.T) {
@@ -197,7 +202,7 @@ func TestPatchDoesNotUndoAConcurrentDelete(t *testing.T) {
 	handler := NewHandler(store, testTokens, &gatewaytest.Log{}, 1)
 	sendRequest(handler, "PUT", "secret/data/a", `{"data":{"password":"deleted"}}`)
 	response := sendRequest(handler, "PATCH", "secret/data/a", `{"data":{"k":1}}`)
-	if _, err := store.MemoryStore.Get(t.Context(), "a"); response.Code != http.StatusNotFound || !errors.Is(err, client.ErrNotFound) {
+	if _, err := store.Get(t.Context(), "a"); response.Code != http.StatusNotFound || !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("status is %d and a read returns the error %v, expected 404 and ErrNotFound", response.Code, err)
 	}
 }

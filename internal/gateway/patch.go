@@ -117,11 +117,15 @@ func (e *exchange) servePatch() error {
 
 // applyPatch makes one read-modify-write attempt, and returns the new version or the deleted one.
 func (e *exchange) applyPatch(patch writeRequest) (versionState, error) {
-	state, value, err := e.readLatest(e.request.Context(), e.path)
+	secret, requiresCAS, err := e.store.GetForUpdate(e.request.Context(), e.path)
+	value := secret.Value
 	defer clear(value)
+	state, err := newVersionState(secret, err)
 	switch {
 	case err != nil:
 		return state, classifyError(err, false)
+	case requiresCAS && !patch.hasExpectedVersion:
+		return state, client.ErrCASRequired
 	case patch.hasExpectedVersion && patch.expectedVersion != state.Version:
 		return state, &client.ConflictError{ExpectedVersion: patch.expectedVersion, CurrentVersion: state.Version}
 	case state.isDeleted:

@@ -25,10 +25,10 @@ type distantStore struct {
 	roundTripTime time.Duration
 }
 
-func (s distantStore) Get(ctx context.Context, path string) (client.Secret, error) {
+func (s distantStore) GetForUpdate(ctx context.Context, path string) (client.Secret, bool, error) {
 	time.Sleep(s.roundTripTime / 2)
 	defer time.Sleep(s.roundTripTime / 2)
-	return s.Store.Get(ctx, path)
+	return s.Store.GetForUpdate(ctx, path)
 }
 
 func (s distantStore) Replace(ctx context.Context, path string, value []byte, version uint64) (client.Metadata, error) {

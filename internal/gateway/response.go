@@ -83,7 +83,7 @@ func appendRequestID(output []byte) []byte {
 	return hex.AppendEncode(output, id[10:])
 }
 
-// versionState is the latest version of a path.
+// versionState is one version of a path.
 type versionState struct {
 	client.Metadata
 	// isDeleted is true if the version is unreadable, and isDestroyed if that is irreversible.
@@ -91,17 +91,39 @@ type versionState struct {
 	deletedAt              time.Time
 }
 
+// setDeletion shows kind as Vault does, where the destruction of a readable version sets no deletion time.
+func (s *versionState) setDeletion(deletedAt time.Time, kind client.DeletionKind) {
+	s.isDeleted, s.isDestroyed = true, kind != client.DeletionSoft
+	if kind != client.DeletionDestroyed {
+		s.deletedAt = deletedAt
+	}
+}
+
 func (s versionState) formatDeletionTime() string {
 	if s.deletedAt.IsZero() {
 		return ""
 	}
-	return s.deletedAt.UTC().Format(time.RFC3339Nano)
+	return formatTime(s.deletedAt)
+}
+
+func formatCustomMetadata(metadata client.CustomMetadata) string {
+	if metadata == (client.CustomMetadata{}) {
+		return "null"
+	}
+	text, _ := json.Marshal(metadata.GetEntries()) // Strings always have an encoding.
+	return string(text)
 }
 
 func (s versionState) appendMetadata(output []byte) []byte {
+	return s.appendWithLabels(output, formatCustomMetadata(s.CustomMetadata))
+}
+
+// appendWithLabels is appendMetadata for custom metadata that is already formatted.
+func (s versionState) appendWithLabels(output []byte, labels string) []byte {
 	output = append(output, `{"created_time":"`...)
 	output = s.CreatedAt.UTC().AppendFormat(output, time.RFC3339Nano)
-	output = append(output, `","custom_metadata":null,"deletion_time":"`...)
+	output = append(append(output, `","custom_metadata":`...), labels...)
+	output = append(output, `,"deletion_time":"`...)
 	output = append(output, s.formatDeletionTime()...)
 	output = append(output, `","destroyed":`...)
 	output = strconv.AppendBool(output, s.isDestroyed)

@@ -3,25 +3,28 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"strconv"
-	"time"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/core/access"
 )
 
-// readLatest returns the latest version of path. A deleted version is not an error, unless it is purged.
-func (h *Handler) readLatest(ctx context.Context, path string) (versionState, []byte, error) {
-	secret, err := h.store.Get(ctx, path)
+// newVersionState converts the result of a read. A deleted version is not an error, unless it is purged.
+func newVersionState(secret client.Secret, err error) (versionState, error) {
 	if deleted, isDeleted := errors.AsType[*client.DeletedError](err); isDeleted && deleted.Kind != client.DeletionPurged {
-		state := versionState{Metadata: deleted.Metadata, isDeleted: true, isDestroyed: deleted.Kind != client.DeletionSoft}
-		if deleted.Kind != client.DeletionDestroyed {
-			state.deletedAt = deleted.DeletedAt
-		}
-		return state, nil, nil
+		state := versionState{Metadata: deleted.Metadata}
+		state.setDeletion(deleted.DeletedAt, deleted.Kind)
+		return state, nil
 	}
-	return versionState{Metadata: secret.Metadata}, secret.Value, err
+	return versionState{Metadata: secret.Metadata}, err
+}
+
+// readVersion returns the latest version instead of version if the token lacks the history right.
+func (e *exchange) readVersion(version uint64) (client.Secret, error) {
+	if version != 0 && e.token.Rights.Allows(access.History, e.path) {
+		return e.store.GetVersion(e.request.Context(), e.path, version)
+	}
+	return e.store.Get(e.request.Context(), e.path)
 }
 
 func (e *exchange) serveGet() error {
@@ -29,48 +32,32 @@ func (e *exchange) serveGet() error {
 	if err != nil {
 		return err
 	}
-	state, value, err := e.readLatest(e.request.Context(), e.path)
+	secret, err := e.readVersion(version)
+	value := secret.Value
 	defer clear(value)
+	state, err := newVersionState(secret, err)
 	switch {
 	case err != nil:
 		return err
 	case version > state.Version:
 		return client.ErrNotFound
 	case version != 0 && version < state.Version:
-		return &responseError{http.StatusBadRequest, classUnsupported,
-			fmt.Sprintf("version %d is not retained: sharevault keeps only the latest version, %d", version, state.Version)}
+		return e.authorizeRequest(access.History)
 	}
 	status, class := http.StatusOK, errorClass("")
 	if state.isDeleted {
 		status, class = http.StatusNotFound, classNotFound
 	}
 	e.record.Version = state.Version
-	e.writeWrapped(status, class, strictBase64.EncodedLen(len(value)), func(body []byte) []byte {
+	labels := formatCustomMetadata(state.CustomMetadata)
+	e.writeWrapped(status, class, strictBase64.EncodedLen(len(value))+len(labels), func(body []byte) []byte {
 		body = append(body, `{"data":`...)
 		if state.isDeleted {
 			body = append(body, "null"...)
 		} else {
 			body = appendData(body, value)
 		}
-		return append(state.appendMetadata(append(body, `,"metadata":`...)), '}')
-	})
-	return nil
-}
-
-func (e *exchange) serveMetadata() error {
-	state, value, err := e.readLatest(e.request.Context(), e.path)
-	clear(value)
-	if err != nil {
-		return err
-	}
-	createdTime := state.CreatedAt.UTC().Format(time.RFC3339Nano)
-	e.writeWrappedObject(object{
-		"current_version": state.Version, "oldest_version": state.Version, "max_versions": 1,
-		"cas_required": false, "delete_version_after": "0s", "custom_metadata": nil,
-		"created_time": createdTime, "updated_time": createdTime,
-		"versions": object{strconv.FormatUint(state.Version, 10): object{
-			"created_time": createdTime, "deletion_time": state.formatDeletionTime(), "destroyed": state.isDestroyed,
-		}},
+		return append(state.appendWithLabels(append(body, `,"metadata":`...), labels), '}')
 	})
 	return nil
 }

@@ -67,3 +67,20 @@ func (s settlingStore) ApplyAction(
 	})
 	return metadata.Version, err
 }
+
+func (s settlingStore) ApplyToVersions(
+	ctx context.Context, path string, action client.Action, versions []uint64,
+) (uint64, error) {
+	metadata, err := s.runWrite(func() (client.Metadata, error) {
+		latest, err := s.Client.ApplyToVersions(ctx, path, action, versions)
+		return client.Metadata{Version: latest}, err
+	})
+	return metadata.Version, err
+}
+
+func (s settlingStore) UpdateSettings(ctx context.Context, path string, change client.SettingsChange) error {
+	_, err := s.runWrite(func() (client.Metadata, error) {
+		return client.Metadata{}, s.Client.UpdateSettings(ctx, path, change)
+	})
+	return err
+}

@@ -1,7 +1,6 @@
 package integration
 
 import (
-	"bytes"
 	"crypto/rand"
 	"fmt"
 	"net/netip"
@@ -68,53 +67,43 @@ func (b *binary) startLocalCluster(siteCount int) kvServer {
 	return strings.Split(strings.TrimSpace(kvServer{}.runProgram(b.t, "sh", "-c", script)), "\n")
 }
 
+// externalClient is a program that prints a transcript. It is skipped if the command check fails.
+type externalClient struct {
+	name           string
+	check, program []string
+}
+
+func (s kvServer) compareTranscripts(t *testing.T, clients ...externalClient) {
+	for _, external := range clients {
+		t.Run(external.name, func(t *testing.T) {
+			programtest.RequireCommand(t, external.check...)
+			expected, err := os.ReadFile(filepath.Join(compatibilityDirectory, external.name+".expected"))
+			require.NoError(t, err)
+			require.Equal(t, string(expected), s.runProgram(t, external.program...))
+		})
+	}
+}
+
 // TestExistingClients requires the same transcript of each client from the
 // gateway, under load, and from Vault itself.
 func TestExistingClients(t *testing.T) {
 	b := buildBinary(t)
 	gateway := b.startLocalCluster(4)
-	l, vault := b.startLoad()
+	l, _ := b.startLoad()
 	goClient := filepath.Join(t.TempDir(), "goclient")
-	clients := []struct {
-		name           string
-		check, program []string
-	}{
-		{"vault_cli", []string{"vault", "version"}, []string{"sh", filepath.Join(compatibilityDirectory, "vault_cli.sh")}},
-		{"hvac_client", []string{systemPython, "-c", "import hvac"}, []string{systemPython, filepath.Join(compatibilityDirectory, "hvac_client.py")}},
+	getProgram := func(name string) string { return filepath.Join(compatibilityDirectory, name) }
+	hasVault, hasHvac := []string{"vault", "version"}, []string{systemPython, "-c", "import hvac"}
+	clients := []externalClient{
+		{"vault_cli", hasVault, []string{"sh", getProgram("vault_cli.sh")}},
+		{"vault_cli_versions", hasVault, []string{"sh", getProgram("vault_cli_versions.sh")}},
+		{"hvac_client", hasHvac, []string{systemPython, getProgram("hvac_client.py")}},
 		{"goclient", []string{"go", "build", "-C", filepath.Join(compatibilityDirectory, "goclient"), "-buildvcs=false", "-o", goClient}, []string{goClient}},
 	}
-	compareTranscripts := func(t *testing.T, server kvServer) {
-		for _, external := range clients {
-			t.Run(external.name, func(t *testing.T) {
-				programtest.RequireCommand(t, external.check...)
-				expected, err := os.ReadFile(filepath.Join(compatibilityDirectory, external.name+".expected"))
-				require.NoError(t, err)
-				if actual := server.runProgram(t, external.program...); actual != string(expected) {
-					t.Errorf("transcript is\n%s\nexpected\n%s", actual, expected)
-				}
-			})
-		}
-	}
-	t.Run("gateway", func(t *testing.T) { compareTranscripts(t, gateway) })
-	t.Run("unsupported calls", func(t *testing.T) {
-		programtest.FindProgram(t, "vault")
-		for _, value := range []string{"v=older", "v=latest"} {
-			gateway.runProgram(t, "vault", "kv", "put", "secret/versions", value)
-		}
-		for call, expected := range map[string]string{
-			"get -version=1": "keeps only the latest version", "rollback -version=1": "keeps only the latest version",
-			"metadata put -max-versions=5": "does not implement",
-		} {
-			output, err := gateway.newCommand(t, strings.Fields("vault kv "+call+" secret/versions")...).CombinedOutput()
-			if err == nil || !bytes.Contains(output, []byte(expected)) || bytes.Contains(output, []byte("older")) {
-				t.Errorf("vault kv %s returned %v and %s, expected a failure with %q", call, err, output, expected)
-			}
-		}
-		if secret, err := vault.Get(t.Context(), "versions"); err != nil || secret.Version != 2 {
-			t.Errorf("the secret has version %d and error %v, expected version 2", secret.Version, err)
-		}
-	})
+	// It changes the settings of the mount, which would refuse the puts of the load.
+	mountClient := externalClient{"hvac_versions", hasHvac, []string{systemPython, getProgram("hvac_versions.py")}}
+	t.Run("gateway", func(t *testing.T) { gateway.compareTranscripts(t, clients...) })
 	l.verifyHistories(secretSet{})
+	t.Run("mount", func(t *testing.T) { gateway.compareTranscripts(t, mountClient) })
 	t.Run("logins", func(t *testing.T) { b.checkLoginClients(t, gateway) })
-	t.Run("reference", func(t *testing.T) { compareTranscripts(t, startReferenceVault(t)) })
+	t.Run("reference", func(t *testing.T) { startReferenceVault(t).compareTranscripts(t, append(clients, mountClient)...) })
 }
