@@ -211,7 +211,10 @@ func (d *driver) runScenario(ctx context.Context, scenario Scenario) (Result, er
 		return result, fmt.Errorf("%d writes did not commit within %v, expected none", failureCount, writeTimeout)
 	}
 	// Once the superseded items are erased, the count checks the nodes' report of their health.
-	hasAllItems := func(current *snapshot) bool { return current.countMissingItems(d.SecretCount) == 0 }
+	hasAllItems := func(current *snapshot) bool {
+		surplusCount := -int64(current.countMissingItems(d.SecretCount))
+		return surplusCount >= 0 && surplusCount <= load.unreferencedItemCount.Load()
+	}
 	settled, err := d.waitUntilHealthy(ctx, members, hasAllItems)
 	if err != nil {
 		return result, err

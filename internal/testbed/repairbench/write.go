@@ -17,8 +17,10 @@ import (
 
 const (
 	// writeTimeout bounds the attempts of a write. A client would hand the stripe off instead.
-	writeTimeout       = 30 * time.Second
-	writeRetryInterval = 20 * time.Millisecond
+	writeTimeout = 2 * time.Minute
+	// firstAttemptTimeout doubles with each attempt.
+	firstAttemptTimeout = 2 * time.Second
+	writeRetryInterval  = 20 * time.Millisecond
 )
 
 // stripeWrite is the part of one put that the measured group receives.
@@ -31,23 +33,35 @@ type stripeWrite struct {
 	holders [placement.SlotsPerStripe]placement.MemberIndex
 }
 
-// writeSecret replaces state by the next version as a client does: it stores 7 items with a prepare,
-// sends the signed accept to their holders, and announces the commit to all members.
+// writeSecret replaces state by a later version. Each attempt has its own write ID and ballot, because
+// one that has given all spares to the slots of slow members has none left for a dead member's slot.
 func (l *loadGenerator) writeSecret(ctx context.Context, s *secret, state *register.State, scheduledAt time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	w := &stripeWrite{loadGenerator: l, secret: s}
-	w.proposal = s.getNextProposal(*state, register.Timestamp(time.Now().UnixMicro()))
-	copy(w.holders[:], s.positions[:])
-	var err error
-	w.split, err = s.computeSplit(w.proposal.State.Version)
-	isCommitted := err == nil && w.storeItems(ctx) && w.commitProposal(ctx)
-	if isCommitted {
+	isCommitted := false
+	for timeout := firstAttemptTimeout; !isCommitted && ctx.Err() == nil; timeout *= 2 {
+		w := &stripeWrite{loadGenerator: l, secret: s}
+		w.proposal = s.getNextProposal(*state, register.Timestamp(time.Now().UnixMicro()))
+		isCommitted = w.runAttempt(ctx, timeout)
 		*state = w.proposal.State
+		if !isCommitted {
+			l.unreferencedItemCount.Add(placement.SlotsPerStripe)
+		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.writes.addSample(scheduledAt, time.Since(scheduledAt), isCommitted)
+}
+
+// runAttempt writes as a client does: it stores 7 items with a prepare, sends the signed accept to
+// their holders, and announces the commit to all members.
+func (w *stripeWrite) runAttempt(ctx context.Context, timeout time.Duration) (isCommitted bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	copy(w.holders[:], w.positions[:])
+	var err error
+	w.split, err = w.computeSplit(w.proposal.State.Version)
+	return err == nil && w.storeItems(ctx) && w.commitProposal(ctx)
 }
 
 // callVoter reports whether member grants request.
@@ -72,9 +86,13 @@ func (w *stripeWrite) storeItems(ctx context.Context) (isStored bool) {
 			return true
 		}
 		for slot := range sharing.AllSlots.All() {
-			if !stored[slot] {
-				w.holders[slot] = w.chooseHolder(spares, slot)
+			if stored[slot] {
+				continue
 			}
+			if w.holders[slot] != failingMember || w.isReachable(getNodeID(failingMember)) {
+				w.unreferencedItemCount.Add(1)
+			}
+			w.holders[slot] = w.chooseHolder(spares, slot)
 		}
 		if attempt > 0 {
 			_ = timing.SleepFor(ctx, writeRetryInterval)
