@@ -55,6 +55,7 @@ func TestScripts(t *testing.T) { runScripts(t, "testdata") }
 func TestAgeing(t *testing.T) { runScripts(t, "testdata/ageing") }
 
 func runScripts(t *testing.T, scriptDirectory string) {
+	cputest.DeclareClock(t, cputest.RealClock)
 	testscript.Run(t, testscript.Params{
 		Dir: scriptDirectory,
 		Setup: func(environment *testscript.Env) error {

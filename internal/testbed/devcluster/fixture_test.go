@@ -184,7 +184,7 @@ func startTestCluster(t testing.TB, options Options) testCluster {
 		programtest.SkipOutsideCI(t, "%v", err)
 	}
 	if options.Directory == "" {
-		cputest.ReserveCPUs(t, cputest.ClusterCPUCount)
+		cputest.ReserveCPUs(t, cputest.RealClock, cputest.ClusterCPUCount)
 		options.Directory = t.TempDir()
 	}
 	if options.SiteCount == 0 {

@@ -49,8 +49,9 @@ var getMachineBudget = sync.OnceValues(func() (*budget, error) {
 // ReserveCPUs waits until cpuCount CPUs, or all of a smaller machine, are free, and holds them until
 // the end of t. GOMAXPROCS follows the sum of the reservations, because idle threads of the garbage
 // collector would use all other CPUs. A test calls it once, outside any synctest bubble.
-func ReserveCPUs(t testing.TB, cpuCount int) {
+func ReserveCPUs(t testing.TB, clock Clock, cpuCount int) {
 	t.Helper()
+	DeclareClock(t, clock)
 	release, err := AcquireCPUs(t.Context(), cpuCount)
 	if err != nil {
 		t.Fatalf("reserve %d CPUs: %v", cpuCount, err)

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// bubbleCPUCount is the average use of a cluster under virtual time.
-	bubbleCPUCount = 2
+	// bubbleCPUCount gives a cluster one thread, because two that fire timers of one bubble
+	// crash the race detector of Go 1.26 (https://go.dev/issue/78156).
+	bubbleCPUCount = 1
 	// taskExitTimeout exceeds every wait of a task whose process has stopped. A bubble fails if one remains.
 	taskExitTimeout = 5 * time.Minute
 )
@@ -30,12 +31,8 @@ func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *clu
 // test cannot call t.Run, and no goroutine may hold a mutex while it waits for the network or a timer.
 func runInBubble(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	if !supportsBubbles {
-		test(t)
-		return
-	}
 	t.Parallel()
-	cputest.ReserveCPUs(t, bubbleCPUCount)
+	cputest.ReserveCPUs(t, cputest.VirtualClock, bubbleCPUCount)
 	realTime := time.Now()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(realTime))

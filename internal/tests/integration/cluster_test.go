@@ -40,7 +40,7 @@ import (
 
 const (
 	// waitTimeout bounds each wait. Only a failing test reaches it.
-	waitTimeout  = slowdownFactor * 2 * time.Minute
+	waitTimeout  = 2 * time.Minute
 	pollInterval = 100 * time.Millisecond
 	// publicPort is in the cluster map. A node behind a proxy listens on backendPort.
 	publicPort  = 17700
@@ -49,7 +49,7 @@ const (
 	noRepair = time.Hour
 	// socketClusterCPUCount also bounds the descriptors of the test process, which holds both ends
 	// of each connection: 6 such clusters can exceed 20,000.
-	socketClusterCPUCount = 3 * slowdownFactor * cputest.ClusterCPUCount
+	socketClusterCPUCount = 3 * cputest.ClusterCPUCount
 	// clientName is in every client and operator certificate.
 	clientName        = "test"
 	writerKeyFileName = "writer.keys"
@@ -134,7 +134,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Helper()
 	if _, isInBubble := bubbleTests.Load(t); !isInBubble {
 		t.Parallel()
-		cputest.ReserveCPUs(t, socketClusterCPUCount)
+		cputest.ReserveCPUs(t, cputest.RealClock, socketClusterCPUCount)
 	}
 	c := &cluster{t: t, options: options, directory: t.TempDir(), nodes: map[placement.NodeID]*testNode{}}
 	block, reservation, err := sitenet.AllocateBlock()

@@ -54,7 +54,7 @@ func runGoBuild(outputFile string, flags ...string) error {
 // buildBinary makes t parallel, and waits until it may start a cluster of processes.
 func buildBinary(t *testing.T) *binary {
 	t.Parallel()
-	cputest.ReserveCPUs(t, cputest.ClusterCPUCount)
+	cputest.ReserveCPUs(t, cputest.RealClock, cputest.ClusterCPUCount)
 	executable, err := buildExecutable()
 	require.NoError(t, err)
 	return &binary{t: t, executable: executable, directory: t.TempDir()}

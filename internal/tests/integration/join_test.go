@@ -64,7 +64,7 @@ func TestJoinTokenAdmitsOneMachine(t *testing.T) {
 
 func TestJoinRefusesInvalidCredentials(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
-		const shortLifetime = 10 * slowdownFactor * time.Second
+		const shortLifetime = 10 * time.Second
 		dead, foreign, running := placement.NodeID{
 			Group: 1,
 		}, placement.NodeID{
@@ -176,7 +176,7 @@ func (p *provisioner) listAbsentNodes(minAbsence time.Duration) (names []string)
 
 func TestOutageOfARegionReplacesNothing(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
-		const minAbsence = 8 * slowdownFactor * time.Second
+		const minAbsence = 8 * time.Second
 		// Each site is a region.
 		p, nodes := c.newProvisioner(1, 100, time.Hour, c.startEnrollmentService(0)), listSiteNodes(1)
 		c.killNodes(nodes[0])

@@ -26,7 +26,7 @@ func (c *cluster) createGatewayConfig() *config.Client {
 
 func TestServersOutliveTheirOriginalCertificates(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
-		const lifetime = 20 * slowdownFactor * time.Second
+		const lifetime = 20 * time.Second
 		address, collectorFiles := c.startEnrollmentServiceWithFiles(0)
 		gateway := c.createGatewayConfig()
 		servers := []config.TLS{collectorFiles, gateway.TLS}

@@ -1,8 +1,0 @@
-//go:build !race
-
-package integration
-
-const (
-	slowdownFactor  = 1
-	supportsBubbles = true
-)
