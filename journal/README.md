@@ -45,6 +45,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Rebuild across sites](rebuild.md)
 - [Rebuild without an operator](automatic-rebuild.md)
 - [Share refresh](refresh.md)
+- [The most exposed writes get the full rate](most-exposed-writes.md)
 - [Retired holders](retired-holders.md)
 
 ## Placement and maps

@@ -11,10 +11,11 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
 
+const nodeLifetime, itemCount = 20 * 24 * time.Hour, placement.StripeCount * placement.SlotsPerStripe
+
 // computeExposureProbability returns the probability that maxHolderCount independent items of a write are on
 // retired disks after window, if initialCount random ones are at its start and each node dies once in 20 days.
 func computeExposureProbability(initialCount int, window time.Duration) float64 {
-	const nodeLifetime, itemCount = 20 * 24 * time.Hour, placement.StripeCount * placement.SlotsPerStripe
 	// wayCounts[n][rank] counts the sets of n items that have rank.
 	var wayCounts [itemCount + 1][placement.StripeCount*placement.SharesPerStripe + 1]float64
 	wayCounts[0][0] = 1
@@ -50,15 +51,25 @@ func countCombinations(total, chosen int) float64 {
 	return count
 }
 
+// computeBacklogExposure is computeExposureProbability for a write that waits for up to delay with
+// DueHolderCount retired holders, and is erased urgentWindow after the next death.
+func computeBacklogExposure(delay, urgentWindow time.Duration) float64 {
+	deathProbability := 1 - math.Exp(-(itemCount-DueHolderCount)*delay.Hours()/nodeLifetime.Hours())
+	return deathProbability * computeExposureProbability(DueHolderCount+1, urgentWindow)
+}
+
 // The expected values are the figures of docs/threat-model.md.
 func TestExposureBoundsOfTheThreatModel(t *testing.T) {
 	const refreshesPerYear = 209 * 365 * 86400
 	const erasureTime = 10*time.Second + store.DefaultErasureDelay // The node first retires the item.
-	for delay, expectedCount := range map[time.Duration]float64{20 * time.Minute: 0.06, 30 * time.Minute: 0.45} {
-		window := delay + erasureTime
-		actualCount := refreshesPerYear * computeExposureProbability(DueHolderCount, window)
-		require.InEpsilon(t, expectedCount, actualCount, 0.05, "erasure %v after the third death", window)
-	}
+	// A second death in one group makes 400,000 writes urgent, and 12 gateways refresh 160 a second each.
+	const urgentDelay = deathDelay + 30*time.Second + 400_000*time.Second/(12*160)
+	// A put replaces a write in 10,000 s on average, and its erasure may then be deferred.
+	const replacedFraction = float64(urgentDelay) / float64(10_000*time.Second)
+	const delay = 20 * time.Minute
+	refreshed := computeBacklogExposure(delay+erasureTime, urgentDelay+erasureTime)
+	replaced := replacedFraction * computeBacklogExposure(delay, urgentDelay/2+store.DeferredErasureDelay)
+	require.InEpsilon(t, 0.002, refreshesPerYear*(refreshed+replaced), 0.05)
 	for window, expected := range map[time.Duration]float64{4 * time.Hour: 2.2e-8, 24 * time.Hour: 5.2e-4} {
 		var actual float64
 		for initialCount := range DueHolderCount {

@@ -229,6 +229,10 @@ func (w *worker) runJobs(ctx context.Context) {
 	for {
 		taken, isFound := w.queue.takeJob(ctx)
 		secretsPerSecond := math.Float64frombits(w.rateBits.Load())
+		if taken.priority > DueHolderCount {
+			// These are a hundredth of the refreshes and nearly all of the risk: see journal/most-exposed-writes.md.
+			secretsPerSecond = w.options.MaxSecretsPerSecond
+		}
 		if w.options.IsOverloaded != nil && w.options.IsOverloaded() {
 			secretsPerSecond *= overloadRateFraction
 		}

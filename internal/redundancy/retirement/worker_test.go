@@ -66,6 +66,21 @@ func TestBacklogIsReportedAndServedFromTheMostExposed(t *testing.T) {
 	})
 }
 
+func TestWritesWithAFourthRetiredHolderGetTheFullRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 4, 2000)
+		c.startWorker(workerSettings{})
+		c.retireNodes(retiredNodes...)
+		const duration = 8 * time.Second
+		urgent := c.listPaths(retiredNodes, DueHolderCount+1)
+		require.Greater(t, float64(len(urgent)), 2*minClusterRate*duration.Seconds())
+		time.Sleep(duration)
+		refreshed := c.takeRefreshedPaths()
+		require.Subset(t, refreshed, urgent)
+		require.Less(t, float64(len(refreshed)-len(urgent)), 2*minClusterRate*duration.Seconds())
+	})
+}
+
 func TestFailingWritesDoNotStarveLessExposedOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, 4, 1500)
@@ -196,14 +211,14 @@ func TestOnlyALargeBacklogRaisesTheRate(t *testing.T) {
 	const interval = 4 * time.Second
 	for dueCount, expectedRate := range map[uint32]float64{100: minClusterRate, 600: 100, 1 << 31: backlogClusterRate} {
 		synctest.Test(t, func(t *testing.T) {
-			c := startTestCluster(t, 4, 6000)
+			c := startTestCluster(t, 4, 12000)
 			c.alterReply = func(_ placement.NodeID, _ protocol.Request, reply codec.Message) {
 				if page, isPage := reply.(*Page); isPage {
 					page.DueCount = dueCount
 				}
 			}
 			c.startWorker(workerSettings{})
-			c.retireNodes(retiredNodes...)
+			c.retireNodes(retiredNodes[:DueHolderCount]...)
 			time.Sleep(interval)
 			c.takeRefreshedPaths()
 			time.Sleep(interval)
