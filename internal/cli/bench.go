@@ -54,6 +54,7 @@ func newBenchCommand() *cobra.Command {
 	set.IntVar(&options.SecretCount, "secrets", 0, fmt.Sprintf("number of secrets (default: all preloaded, or %d)", bench.DefaultSecretCount))
 	set.StringVar(&options.Prefix, "prefix", "bench", "parent path of the secrets")
 	set.Float64Var(&options.Rate, "rate", 0, "open-loop requests per second; 0 selects a closed loop")
+	set.IntVar(&options.RetryCount, "retries", 0, "with --rate, retries of a failed request, each after 100 to 500 ms")
 	set.IntVar(&options.Concurrency, "concurrency", 64, "workers of a closed loop, the preload and --read-all")
 	set.DurationVar(&options.Duration, "duration", 10*time.Second, "length of the measurement; 0 only preloads")
 	set.DurationVar(&options.Warmup, "warmup", time.Second, "unmeasured load before the measurement")

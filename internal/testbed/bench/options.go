@@ -47,6 +47,8 @@ type Options struct {
 	ZipfExponent float64            `json:"zipf_exponent"`
 	Sizes        workload.SizeRange `json:"sizes"`
 	Seed         uint64             `json:"seed"`
+	// RetryCount is the number of times that an open loop repeats a failed request. Each attempt is a sample.
+	RetryCount int `json:"retries,omitempty"`
 	// ReadAll reads each secret once, instead of the preload and the timed load.
 	ReadAll bool `json:"read_all"`
 	// Shard, if set, makes this run one of several on the same secrets.
@@ -85,6 +87,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("secret count is %d, expected 0 or more", o.SecretCount)
 	case !isFiniteNonNegative(o.Rate):
 		return fmt.Errorf("rate is %g, expected 0 or more", o.Rate)
+	case o.RetryCount < 0 || o.RetryCount > 0 && o.Rate == 0:
+		return fmt.Errorf("retry count is %d at rate %g, expected 0, or more with a positive rate", o.RetryCount, o.Rate)
 	case o.Concurrency < 1:
 		return fmt.Errorf("concurrency is %d, expected 1 or more", o.Concurrency)
 	case o.ReadWeight < 0 || o.WriteWeight < 0 || o.ReadWeight+o.WriteWeight <= 0:

@@ -153,7 +153,7 @@ func (r *runner) generateLoad(ctx context.Context, keys *workload.Zipf, samples 
 		random := r.newRandom(0)
 		workload.RunOpenLoop(ctx, r.options.Rate, random, func(scheduledAt time.Time) func() {
 			drawn := r.drawRequest(random, keys)
-			return func() { samples.addSample(scheduledAt, r.executeRequest(ctx, drawn, scheduledAt)) }
+			return func() { r.executeWithRetries(ctx, drawn, scheduledAt, samples) }
 		})
 		return
 	}
@@ -173,6 +173,22 @@ func (r *runner) generateLoad(ctx context.Context, keys *workload.Zipf, samples 
 		})
 	}
 	workers.Wait()
+}
+
+// executeWithRetries starts no retry after ctx has ended.
+func (r *runner) executeWithRetries(ctx context.Context, drawn request, scheduledAt time.Time, samples *recorder) {
+	const minBackoff, maxBackoff = 100 * time.Millisecond, 500 * time.Millisecond
+	for retryCount := 0; ; retryCount++ {
+		result := r.executeRequest(ctx, drawn, scheduledAt)
+		samples.addSample(scheduledAt, result)
+		if result.outcome == outcomeSucceeded || retryCount == r.options.RetryCount {
+			return
+		}
+		scheduledAt = time.Now().Add(minBackoff + rand.N(maxBackoff-minBackoff))
+		if timing.SleepFor(ctx, time.Until(scheduledAt)) != nil {
+			return
+		}
+	}
 }
 
 // newRandom gives shards with one seed independent requests.
