@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,6 +31,9 @@ const (
 	maxConnectionWait = time.Second
 	// A connection that was idle for maxUncheckedIdleTime is used only if the server has not closed it.
 	maxUncheckedIdleTime = 20 * time.Millisecond
+	// For redialDelay after a failed dial, a request without an idle connection fails likewise. The key shares of a
+	// dial cost the generator as much as 10 requests, also if an overloaded gateway closes it.
+	redialDelay = 10 * time.Millisecond
 )
 
 // connectionPool sends HTTP/1.1 requests on the calling goroutine. [http.Transport] hands each request
@@ -44,6 +48,13 @@ type connectionPool struct {
 	mutex sync.Mutex
 	// idle ends with the most recently used connection.
 	idle []*connection
+	// dialFailure is nil before the first failed dial.
+	dialFailure atomic.Pointer[dialFailure]
+}
+
+type dialFailure struct {
+	err      error
+	failedAt time.Time
 }
 
 type connection struct {
@@ -118,6 +129,17 @@ func (p *connectionPool) getConnection(ctx context.Context) (*connection, error)
 		}
 		conn.abortConnection()
 	}
+	if failure := p.dialFailure.Load(); failure != nil && time.Since(failure.failedAt) < redialDelay {
+		return nil, failure.err
+	}
+	conn, err := p.dialServer(ctx)
+	if err != nil && ctx.Err() == nil {
+		p.dialFailure.Store(&dialFailure{err, time.Now()})
+	}
+	return conn, err
+}
+
+func (p *connectionPool) dialServer(ctx context.Context) (*connection, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", p.address)
 	if err != nil {
 		return nil, err
