@@ -119,13 +119,14 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	}
 	handler := gateway.NewHandler(gateway.NewSettlingStore(ctx, vault), logins, readiness.accessLog, maxInFlightCount)
 	handler.CertificateName = credentials.GetPeer().Name
+	handler.Limiter = embedded.ExtendClient(vault).GetLimiter()
 	handler.EnableLogins(logins)
 	collectUsage := func() metrics.UsageCounts {
 		return handler.GetMeter().CollectCounts(logins.ListRoleNames(), tokens.ListNames())
 	}
 	routes := drainer.WrapHandler(
 		instrumentGateway(handler, settings, readiness, credentials, getCertificate, collectUsage))
-	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, vault), getCertificate, routes, logger)
+	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, handler.Limiter), getCertificate, routes, logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.

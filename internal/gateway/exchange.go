@@ -27,6 +27,8 @@ type exchange struct {
 	request   *http.Request
 	arrivedAt time.Time
 	query     query
+	// body is nil until receiveBody has read one.
+	body []byte
 	// path is empty unless the request names a valid path.
 	path   string
 	token  token.Record
@@ -115,7 +117,12 @@ func (e *exchange) writeResponse(status int, class errorClass, body []byte) {
 	if class != "" {
 		outcome = string(class)
 	}
-	if e.logOutcome(outcome, status) != nil && !e.hasStartRecord {
+	if class == classOverloaded {
+		e.writer.Header()["Retry-After"] = retryAfter
+	}
+	if class == classOverloaded && !e.hasStartRecord && e.readStart.receipt == nil {
+		e.logRefusal(status)
+	} else if e.logOutcome(outcome, status) != nil && !e.hasStartRecord {
 		status, class, body = errLogFailed.status, errLogFailed.class, errLogFailed.formatBody()
 	}
 	if class != "" {

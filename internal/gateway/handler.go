@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/base/admission"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
@@ -41,9 +42,6 @@ type Store interface {
 	UpdatePolicy(ctx context.Context, change client.PolicyChange) error
 }
 
-// capacityChecker is a [Store] that can refuse a change before its body is parsed and its start is logged.
-type capacityChecker interface{ CheckWriteCapacity() error }
-
 // TokenVerifier is the part of [token.Verifier] that the gateway uses.
 type TokenVerifier interface {
 	VerifyToken(ctx context.Context, text string) (token.Record, error)
@@ -59,6 +57,9 @@ type AccessLog interface {
 type Handler struct {
 	// CertificateName is the name under which the nodes log the reads of store. Set it before the first request.
 	CertificateName string
+	// Limiter, if set before the first request, is that of store. Overload then refuses a request before its
+	// start is logged and its body is parsed.
+	Limiter *admission.Limiter
 
 	store            Store
 	tokens           TokenVerifier
@@ -67,6 +68,7 @@ type Handler struct {
 	inFlightCount    atomic.Int64
 	listingCount     atomic.Int64
 	anonymousLimiter *rate.Limiter
+	refusalLimiter   *rate.Limiter
 	omittedCount     atomic.Int64
 	patches          patchQueues
 	meter            *usage.Meter
@@ -81,6 +83,7 @@ func NewHandler(store Store, tokens TokenVerifier, log AccessLog, maxInFlightCou
 	return &Handler{
 		store: store, tokens: tokens, log: log, maxInFlightCount: int64(maxInFlightCount),
 		anonymousLimiter: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond),
+		refusalLimiter:   rate.NewLimiter(refusalRecordsPerSecond, refusalRecordsPerSecond),
 		patches:          patchQueues{queues: map[string]*patchQueue{}},
 		meter:            usage.NewMeter(),
 	}
@@ -156,14 +159,15 @@ func (e *exchange) runOperation(selected operation) error {
 	if err := e.checkInput(selected.hasBody, selected.parameterNames...); err != nil {
 		return err
 	}
+	defer func() { clear(e.body) }()
+	if reservation, err := e.reserveSlot(selected); err != nil {
+		return err
+	} else if reservation != nil {
+		defer reservation.ReleaseUnused()
+	}
 	if selected.required == access.Read {
 		e.readStart = e.startRecord(outcomeStarted, 0)
 	} else {
-		if checker, canCheck := e.store.(capacityChecker); canCheck {
-			if err := checker.CheckWriteCapacity(); err != nil {
-				return err
-			}
-		}
 		if err := e.logStart(); err != nil {
 			return err
 		}

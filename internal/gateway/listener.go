@@ -25,7 +25,7 @@ const (
 	maxAcceptDelay = time.Second
 )
 
-// LoadSource is the part of [client.Client] that [PaceListener] uses.
+// LoadSource is the part of [admission.Limiter] that [PaceListener] uses.
 type LoadSource interface {
 	IsOverloaded() bool
 	IsShedding() bool

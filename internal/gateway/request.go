@@ -42,32 +42,40 @@ func (m members) checkNames(kind string, accepted ...string) error {
 	return nil
 }
 
-// readBody returns the members of the request body, which may be absent.
-func (e *exchange) readBody() (members, error) {
+// receiveBody sets e.body once, without parsing it. The caller must zero it, also after an error.
+func (e *exchange) receiveBody() error {
 	request := e.request
-	if request.ContentLength == 0 {
-		return members{}, nil
+	if request.ContentLength == 0 || e.body != nil {
+		return nil
 	}
 	if request.ContentLength > maxBodySize {
-		return nil, errBodyTooLarge
+		return errBodyTooLarge
 	}
 	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
-	defer func() { clear(body.Bytes()) }()
 	_, err := body.ReadFrom(http.MaxBytesReader(e.writer, request.Body, maxBodySize))
+	e.body = body.Bytes()
 	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case isTooLarge:
-		return nil, errBodyTooLarge
+		return errBodyTooLarge
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, errBodyTimeout
+		return errBodyTimeout
 	case err != nil:
-		return nil, newInvalidError("read request body: %v", err)
-	case body.Len() == 0:
-		return members{}, nil
+		return newInvalidError("read request body: %v", err)
+	default:
+		return nil
 	}
-	if err := checkContentType(request, body.Bytes()); err != nil {
+}
+
+// readBody returns the members of the request body, which may be absent. It zeroes the body.
+func (e *exchange) readBody() (members, error) {
+	defer func() { clear(e.body); e.body = e.body[:0] }()
+	if err := e.receiveBody(); err != nil || len(e.body) == 0 {
 		return nil, err
 	}
-	return parseBody(body.Bytes())
+	if err := checkContentType(e.request, e.body); err != nil {
+		return nil, err
+	}
+	return parseBody(e.body)
 }
 
 // parseBody returns errors that never quote body.

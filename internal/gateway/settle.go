@@ -15,7 +15,6 @@ const settleTimeout = 10 * time.Second
 // Client is the part of [client.Client] that [NewSettlingStore] uses.
 type Client interface {
 	Store
-	capacityChecker
 	SettleWrite(ctx context.Context, writeErr error) (client.Metadata, error)
 }
 

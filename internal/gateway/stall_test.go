@@ -74,8 +74,6 @@ func (c slowClient) Put(ctx context.Context, _ string, _ []byte) (client.Metadat
 	}
 }
 
-func (slowClient) CheckWriteCapacity() error { return nil }
-
 func (slowClient) SettleWrite(ctx context.Context, writeErr error) (client.Metadata, error) {
 	if ctx.Err() != nil {
 		return client.Metadata{}, writeErr

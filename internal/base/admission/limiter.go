@@ -2,8 +2,8 @@
 // overload causes quick refusals instead of timeouts, hedges and retries.
 //
 // A [Limiter] delays operations only while the cluster is congested. That suffices for callers that
-// wait for their earlier operations. It sheds load, by refusals on arrival, once the callers have
-// shown that delays do not slow them down. See journal/overload.md for the choice of the constants.
+// wait for their earlier operations. It sheds load, by refusals after a short wait, once the callers have
+// shown that delays do not slow them down. See journal/cost-of-refusals.md for the choice of the constants.
 package admission
 
 import (
@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -69,9 +70,11 @@ const (
 	completionsPerAbandonment = 8
 	// Shedding ends sheddingTime after the last refusal.
 	sheddingTime = time.Second
-	// Until then, an operation that has waited for maxSheddingWait is refused. It was queued under a
-	// higher limit, and would start only to be abandoned.
-	maxSheddingWait = 700 * time.Millisecond
+	// Until then, the newest waiter starts first, and one that has waited for maxSheddingWait is refused. The wait
+	// also bounds the refusals that one connection or stream can cause, each of which takes CPU time.
+	maxSheddingWait = 60 * time.Millisecond
+	// expiryInterval is the shortest time between two batches of refusals.
+	expiryInterval = 2 * time.Millisecond
 )
 
 // ErrOverloaded reports an operation that was refused before it started.
@@ -84,11 +87,15 @@ type Limiter struct {
 	// All other times are relative to createdAt.
 	createdAt time.Time
 
-	mutex         sync.Mutex
-	limit         int
-	lanes         [classCount]lane
-	history       loadHistory
-	sheddingUntil time.Duration
+	// sheddingUntil is a [time.Duration]. It changes only under mutex.
+	sheddingUntil atomic.Int64
+
+	mutex   sync.Mutex
+	limit   int
+	lanes   [classCount]lane
+	history loadHistory
+	// isExpiryPending is true while a timer is set to call refuseExpiredWaiters.
+	isExpiryPending bool
 }
 
 // lane holds the operations of one class. None waits while one may start.
@@ -104,10 +111,10 @@ func (l *lane) getLongestWait(now time.Duration) time.Duration {
 	return 0
 }
 
-func (l *lane) endOldestWait(err error) {
-	oldest := l.waiters.Remove(l.waiters.Front()).(*waiter)
-	oldest.err = err
-	close(oldest.done)
+func (l *lane) endWait(element *list.Element, err error) {
+	queued := l.waiters.Remove(element).(*waiter)
+	queued.err = err
+	close(queued.done)
 }
 
 type waiter struct {
@@ -127,15 +134,15 @@ func (l *Limiter) IsOverloaded() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.lanes[ClassRead].waiters.Len()+l.lanes[ClassWrite].waiters.Len() > 0 ||
-		time.Since(l.createdAt) < l.sheddingUntil || l.getCongestion() > delayingPolicy.targetCongestion
+		l.IsShedding() || l.getCongestion() > delayingPolicy.targetCongestion
 }
 
 // IsShedding reports whether an operation was refused in the last second.
-func (l *Limiter) IsShedding() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return time.Since(l.createdAt) < l.sheddingUntil
-}
+func (l *Limiter) IsShedding() bool { return l.isSheddingAt(l.getTime()) }
+
+func (l *Limiter) isSheddingAt(now time.Duration) bool { return int64(now) < l.sheddingUntil.Load() }
+
+func (l *Limiter) getTime() time.Duration { return time.Since(l.createdAt) }
 
 type exemptionKey struct{}
 
@@ -145,26 +152,16 @@ func WithExemption(ctx context.Context) context.Context {
 	return context.WithValue(ctx, exemptionKey{}, true)
 }
 
-// CheckCapacity returns [ErrOverloaded] if [Limiter.AcquireSlot] would at present. It spares the
-// caller the preparation of an operation that is then refused.
-func (l *Limiter) CheckCapacity(class Class) error {
-	now := time.Since(l.createdAt)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.advanceTime(now)
-	if now < l.sheddingUntil && l.isQueueFull(class) {
-		return l.refuseOperation(now)
-	}
-	return nil
-}
-
 // AcquireSlot returns nil once the operation may start; the caller must then call
-// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded], at once unless ctx ends
-// or shedding starts during the wait.
+// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded], when ctx ends or, while shedding,
+// after maxSheddingWait.
 func (l *Limiter) AcquireSlot(ctx context.Context, class Class) error {
-	element, err := l.enqueueOperation(ctx, class)
+	if l.takeReservation(ctx, class) {
+		return nil
+	}
+	element := l.enqueueOperation(ctx, class)
 	if element == nil {
-		return err
+		return nil
 	}
 	queued := element.Value.(*waiter)
 	select {
@@ -175,32 +172,51 @@ func (l *Limiter) AcquireSlot(ctx context.Context, class Class) error {
 	}
 }
 
-// enqueueOperation returns no element if the operation has started or is refused.
-func (l *Limiter) enqueueOperation(ctx context.Context, class Class) (*list.Element, error) {
-	now, own := time.Since(l.createdAt), &l.lanes[class]
+// enqueueOperation returns nil if the operation has started.
+func (l *Limiter) enqueueOperation(ctx context.Context, class Class) (element *list.Element) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	now, own := l.getTime(), &l.lanes[class]
 	l.advanceTime(now)
-	if now >= l.sheddingUntil && l.shouldStartShedding(now, class) {
-		l.sheddingUntil = now + sheddingTime
+	if !l.isSheddingAt(now) && l.shouldStartShedding(now, class) {
+		l.sheddingUntil.Store(int64(now + sheddingTime))
 		if l.getCongestion() > sheddingPolicy.targetCongestion {
 			l.limit = min(l.limit, sheddingPolicy.minCost+l.history.estimateCost(minServiceTime))
 		}
 	}
-	switch {
-	case l.canStart(class), ctx.Value(exemptionKey{}) != nil:
+	if l.canStart(class) || ctx.Value(exemptionKey{}) != nil {
 		own.runningCount++
-		return nil, nil
-	case now < l.sheddingUntil && l.isQueueFull(class):
-		return nil, l.refuseOperation(now)
-	default:
-		return own.waiters.PushBack(&waiter{queuedAt: now, done: make(chan struct{})}), nil
+	} else {
+		element = own.waiters.PushBack(&waiter{queuedAt: now, done: make(chan struct{})})
 	}
+	l.scheduleExpiry(now)
+	return element
 }
 
-func (l *Limiter) refuseOperation(now time.Duration) error {
-	l.sheddingUntil = now + sheddingTime
-	return ErrOverloaded
+// scheduleExpiry sets the timer for the oldest waiter, if the limiter is shedding.
+func (l *Limiter) scheduleExpiry(now time.Duration) {
+	reads, writes := &l.lanes[ClassRead], &l.lanes[ClassWrite]
+	if l.isExpiryPending || reads.waiters.Len()+writes.waiters.Len() == 0 || !l.isSheddingAt(now) {
+		return
+	}
+	l.isExpiryPending = true
+	remainingTime := maxSheddingWait - max(reads.getLongestWait(now), writes.getLongestWait(now))
+	time.AfterFunc(max(remainingTime, expiryInterval), l.refuseExpiredWaiters)
+}
+
+func (l *Limiter) refuseExpiredWaiters() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.getTime()
+	l.advanceTime(now)
+	for class := range classCount {
+		for own := &l.lanes[class]; own.getLongestWait(now) >= maxSheddingWait; {
+			own.endWait(own.waiters.Front(), ErrOverloaded)
+			l.sheddingUntil.Store(int64(now + sheddingTime))
+		}
+	}
+	l.isExpiryPending = false
+	l.scheduleExpiry(now)
 }
 
 func (l *Limiter) getRunningCost() (cost int) {
@@ -212,12 +228,6 @@ func (l *Limiter) getRunningCost() (cost int) {
 
 func (l *Limiter) canStart(class Class) bool {
 	return l.getRunningCost() < l.limit || l.lanes[class].runningCount*classCosts[class] < l.limit/2
-}
-
-// isQueueFull applies while shedding. By Little's law, it bounds the mean latency to windowLength.
-func (l *Limiter) isQueueFull(class Class) bool {
-	own := &l.lanes[class]
-	return !l.canStart(class) && own.runningCount+own.waiters.Len() >= l.history.latestWindow.completionCounts[class]
 }
 
 func (l *Limiter) shouldStartShedding(now time.Duration, class Class) bool {
@@ -246,16 +256,11 @@ func (l *Limiter) advanceTime(now time.Duration) {
 		return
 	}
 	current := delayingPolicy
-	if now < l.sheddingUntil {
+	if l.isSheddingAt(now) {
 		current = sheddingPolicy
-		for class := range classCount {
-			for own := &l.lanes[class]; own.getLongestWait(now) > maxSheddingWait; {
-				own.endOldestWait(ErrOverloaded)
-			}
-		}
 	}
 	switch congestion, runningCost := l.getCongestion(), l.getRunningCost(); {
-	case congestion <= sheddingPolicy.targetCongestion && now >= l.sheddingUntil:
+	case congestion <= sheddingPolicy.targetCongestion && !l.isSheddingAt(now):
 		l.limit = maxLimit
 	case congestion <= current.targetCongestion:
 		l.limit += l.limit/increaseDivisor + 1
@@ -264,14 +269,18 @@ func (l *Limiter) advanceTime(now time.Duration) {
 		l.limit -= l.limit / decreaseDivisor
 	}
 	l.limit = min(max(l.limit, current.minCost+l.history.estimateCost(minServiceTime)), maxLimit)
-	l.admitWaiters()
+	l.admitWaiters(now)
 }
 
 // admitWaiters starts reads first.
-func (l *Limiter) admitWaiters() {
+func (l *Limiter) admitWaiters(now time.Duration) {
 	for class := range classCount {
 		for own := &l.lanes[class]; own.waiters.Len() > 0 && l.canStart(class); own.runningCount++ {
-			own.endOldestWait(nil)
+			if l.isSheddingAt(now) {
+				own.endWait(own.waiters.Back(), nil)
+			} else {
+				own.endWait(own.waiters.Front(), nil)
+			}
 		}
 	}
 }
@@ -293,7 +302,7 @@ func (l *Limiter) cancelWait(class Class, element *list.Element) error {
 
 // ReleaseSlot ends the operation that [Limiter.AcquireSlot] has started with ctx and class.
 func (l *Limiter) ReleaseSlot(ctx context.Context, class Class) {
-	now, isAbandoned := time.Since(l.createdAt), ctx.Err() != nil
+	now, isAbandoned := l.getTime(), ctx.Err() != nil
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.advanceTime(now)
@@ -302,6 +311,10 @@ func (l *Limiter) ReleaseSlot(ctx context.Context, class Class) {
 	} else {
 		counts.completionCounts[class]++
 	}
+	l.freeSlot(now, class)
+}
+
+func (l *Limiter) freeSlot(now time.Duration, class Class) {
 	l.lanes[class].runningCount--
-	l.admitWaiters()
+	l.admitWaiters(now)
 }

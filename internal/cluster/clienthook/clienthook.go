@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/wayward-custody/sharevault/internal/base/admission"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/cluster/listing"
@@ -17,6 +18,8 @@ import (
 type Internals interface {
 	// GetCoordinator lets background tasks share the client's connections and message log.
 	GetCoordinator() *coordinator.Coordinator
+	// GetLimiter lets a server admit a request before it prepares the operation.
+	GetLimiter() *admission.Limiter
 	// OpenSignedSet returns an empty replica of the tokens that shares the client's connections.
 	OpenSignedSet() *signedset.Replica
 	// RunLister calls list, and again whenever the cluster map changes. It needs the right to read all paths.

@@ -31,7 +31,7 @@ type Record struct {
 	Outcome   string `json:"outcome"`
 	Status    int    `json:"status,omitempty"`
 	Version   uint64 `json:"version,omitempty"`
-	// OmittedCount is the number of earlier requests without a known token that a
+	// OmittedCount is the number of earlier requests, without a known token or refused by overload, that a
 	// rate limit kept out of the log.
 	OmittedCount int64 `json:"omitted_count,omitempty"`
 }

@@ -1,0 +1,76 @@
+package admission
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newFullLimiter returns a limiter that sheds, and whose reads occupy its limit.
+func newFullLimiter(t *testing.T) *Limiter {
+	t.Helper()
+	limiter := NewLimiter(func() time.Duration { return 0 })
+	for range maxLimit {
+		require.NoError(t, limiter.AcquireSlot(t.Context(), ClassRead))
+	}
+	first := startRead(t.Context(), limiter)
+	time.Sleep(maxQueueingTime)
+	require.ErrorIs(t, limiter.AcquireSlot(t.Context(), ClassRead), ErrOverloaded)
+	require.ErrorIs(t, <-first, ErrOverloaded)
+	require.True(t, limiter.IsShedding())
+	return limiter
+}
+
+// startRead returns once the read has started or is waiting.
+func startRead(ctx context.Context, limiter *Limiter) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- limiter.AcquireSlot(ctx, ClassRead) }()
+	synctest.Wait()
+	return result
+}
+
+func TestSheddingStartsTheNewestWaiterAndRefusesTheOldestOnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newFullLimiter(t)
+		queuedAt, older := time.Now(), startRead(t.Context(), limiter)
+		time.Sleep(maxSheddingWait / 2)
+		newer := startRead(t.Context(), limiter)
+		limiter.ReleaseSlot(t.Context(), ClassRead)
+		require.NoError(t, <-newer)
+		require.ErrorIs(t, <-older, ErrOverloaded)
+		require.Equal(t, maxSheddingWait, time.Since(queuedAt), "no arrival is needed for the refusal")
+		time.Sleep(sheddingTime)
+		require.False(t, limiter.IsShedding())
+	})
+}
+
+func TestReservationPassesItsSlotToOneOperation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newFullLimiter(t)
+		limiter.ReleaseSlot(t.Context(), ClassRead)
+		unused, err := limiter.ReserveSlot(t.Context(), ClassRead)
+		require.NoError(t, err)
+		_, err = limiter.ReserveSlot(t.Context(), ClassRead)
+		require.ErrorIs(t, err, ErrOverloaded)
+		unused.ReleaseUnused()
+		unused.ReleaseUnused()
+
+		reservation, err := limiter.ReserveSlot(t.Context(), ClassRead)
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(reservation)
+		defer cancel()
+		require.NoError(t, limiter.AcquireSlot(ctx, ClassRead))
+		require.ErrorIs(t, limiter.AcquireSlot(ctx, ClassRead), ErrOverloaded)
+		reservation.ReleaseUnused()
+		require.ErrorIs(t, limiter.AcquireSlot(t.Context(), ClassRead), ErrOverloaded, "the operation holds the slot")
+		limiter.ReleaseSlot(ctx, ClassRead)
+
+		cancel()
+		_, err = limiter.ReserveSlot(ctx, ClassRead)
+		require.ErrorIs(t, err, ErrOverloaded, "the caller has left")
+		require.NoError(t, limiter.AcquireSlot(t.Context(), ClassRead))
+	})
+}
