@@ -34,10 +34,16 @@ func (e *exchange) checkCaller(ctx context.Context) error {
 	if time.Since(e.arrivedAt) > maxChangeAge {
 		return errChangeTooOld
 	}
-	if conn, isTracked := e.request.Context().Value(connectionKey{}).(*trackedConnection); isTracked {
+	if conn := e.getConnection(); conn != nil {
 		return conn.checkPeer(ctx, e.request.ProtoMajor > 1)
 	}
 	return nil
+}
+
+// getConnection returns nil unless the request came through a [trackingListener].
+func (e *exchange) getConnection() *trackedConnection {
+	conn, _ := e.request.Context().Value(connectionKey{}).(*trackedConnection)
+	return conn
 }
 
 // trackingListener returns each TCP connection as a [trackedConnection].
@@ -67,13 +73,34 @@ type trackedConnection struct {
 	// processedSize is readSize at the start of the latest Read. crypto/tls reads only if it has no
 	// whole record, and the HTTP/2 server only after it has processed the previous frame.
 	processedSize atomic.Uint64
+	// backlogStart is the end of the first of the latest reads that all filled their buffers, or nil.
+	backlogStart atomic.Pointer[time.Time]
 }
 
 func (c *trackedConnection) Read(buffer []byte) (int, error) {
 	c.processedSize.Store(c.readSize.Load())
+	startedAt := time.Now()
 	size, err := c.TCPConn.Read(buffer)
 	c.readSize.Add(uint64(size))
+	c.recordRead(size == len(buffer), startedAt)
 	return size, err
+}
+
+// recordRead ends the backlog after a read that has emptied the socket, or has waited for input.
+func (c *trackedConnection) recordRead(isBufferFull bool, startedAt time.Time) {
+	if !isBufferFull {
+		c.backlogStart.Store(nil)
+	} else if c.backlogStart.Load() == nil || time.Since(startedAt) > maxInputBacklogTime {
+		c.backlogStart.Store(new(time.Now()))
+	}
+}
+
+// getBacklogTime returns the time for which the socket has had unread input at now.
+func (c *trackedConnection) getBacklogTime(now time.Time) time.Duration {
+	if start := c.backlogStart.Load(); start != nil {
+		return now.Sub(*start)
+	}
+	return 0
 }
 
 // checkPeer returns an error if the kernel has received the end of the connection. HTTP/2 ends one request

@@ -121,7 +121,7 @@ func (e *exchange) writeResponse(status int, class errorClass, body []byte) {
 		e.writer.Header()["Retry-After"] = retryAfter
 	}
 	if class == classOverloaded && !e.hasStartRecord && e.readStart.receipt == nil {
-		e.logRefusal(status)
+		e.prepareRefusal(status)
 	} else if e.logOutcome(outcome, status) != nil && !e.hasStartRecord {
 		status, class, body = errLogFailed.status, errLogFailed.class, errLogFailed.formatBody()
 	}

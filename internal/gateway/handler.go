@@ -68,7 +68,7 @@ type Handler struct {
 	inFlightCount    atomic.Int64
 	listingCount     atomic.Int64
 	anonymousLimiter *rate.Limiter
-	refusalLimiter   *rate.Limiter
+	refusals         refusalBudgets
 	omittedCount     atomic.Int64
 	patches          patchQueues
 	meter            *usage.Meter
@@ -83,7 +83,7 @@ func NewHandler(store Store, tokens TokenVerifier, log AccessLog, maxInFlightCou
 	return &Handler{
 		store: store, tokens: tokens, log: log, maxInFlightCount: int64(maxInFlightCount),
 		anonymousLimiter: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond),
-		refusalLimiter:   rate.NewLimiter(refusalRecordsPerSecond, refusalRecordsPerSecond),
+		refusals:         newRefusalBudgets(),
 		patches:          patchQueues{queues: map[string]*patchQueue{}},
 		meter:            usage.NewMeter(),
 	}

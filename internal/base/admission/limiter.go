@@ -2,7 +2,7 @@
 // overload causes quick refusals instead of timeouts, hedges and retries.
 //
 // A [Limiter] delays operations only while the cluster is congested. That suffices for callers that
-// wait for their earlier operations. It sheds load, by refusals after a short wait, once the callers have
+// wait for their earlier operations. It sheds load, by refusals on arrival, once the callers have
 // shown that delays do not slow them down. See journal/cost-of-refusals.md for the choice of the constants.
 package admission
 
@@ -28,26 +28,35 @@ const (
 // classCosts is proportional to the messages that one operation has in flight.
 var classCosts = [classCount]int{ClassRead: 1, ClassWrite: 4}
 
-// A policy is the congestion at which the limit aims, and the constant part of its lower bound.
+// A policy is the congestion at which the limit aims, and its lower bound.
 type policy struct {
 	targetCongestion time.Duration
-	minCost          int
+	// minCost and the cost that completes in minServiceTime may always run. The congestion can have other
+	// causes than this client, and a lower limit would then only lower the throughput.
+	minCost        int
+	minServiceTime time.Duration
+}
+
+func (p policy) getMinLimit(history *loadHistory) int {
+	return p.minCost + history.estimateCost(p.minServiceTime)
 }
 
 var (
 	// The target is far above the queueing of a cluster below its capacity, and far below the
 	// timeouts that send items to spares.
-	delayingPolicy = policy{targetCongestion: 100 * time.Millisecond, minCost: 256}
-	// A gateway that is short of CPU time also delays its refusals by the congestion.
-	sheddingPolicy = policy{targetCongestion: 30 * time.Millisecond, minCost: 16}
+	delayingPolicy = policy{
+		targetCongestion: 100 * time.Millisecond, minCost: 256, minServiceTime: 250 * time.Millisecond,
+	}
+	// A gateway that is short of CPU time also delays its refusals by the congestion, and a write
+	// takes up to 10 times as long as a read.
+	sheddingPolicy = policy{
+		targetCongestion: 30 * time.Millisecond, minCost: 16, minServiceTime: 125 * time.Millisecond,
+	}
 )
 
 const (
 	// maxLimit is a cost.
 	maxLimit = 1 << 14
-	// The cost that completes in minServiceTime may always run. The congestion can have other causes
-	// than this client, and a lower limit would then only lower the throughput.
-	minServiceTime = 250 * time.Millisecond
 	// In each interval the limit falls by 1/decreaseDivisor or rises by 1/increaseDivisor. It rises
 	// slowly, because the estimate of the congestion lags behind.
 	decreaseDivisor = 12
@@ -57,7 +66,8 @@ const (
 // Shedding starts if a queue reaches maxQueueingTime or maxQueueLength, or if the cluster is
 // congested, the backlog needs more than maxBacklogTime, and one of these holds:
 //   - The backlog has grown for shortGrowthTime to more than largeBacklog, or for longGrowthTime to the
-//     work of that time. The workers of a closed loop start sooner, and then add nothing.
+//     work of that time and minGrownCost, as a new client underestimates its throughput. The workers of a
+//     closed loop start sooner, and then add nothing.
 //   - Callers have abandoned minAbandonmentCount operations, and one per completionsPerAbandonment.
 const (
 	maxQueueingTime           = 2 * time.Second
@@ -66,15 +76,14 @@ const (
 	longGrowthTime            = time.Second
 	shortGrowthTime           = 300 * time.Millisecond
 	largeBacklog              = 256
+	minGrownCost              = 256
 	minAbandonmentCount       = 8
 	completionsPerAbandonment = 8
 	// Shedding ends sheddingTime after the last refusal.
 	sheddingTime = time.Second
-	// Until then, the newest waiter starts first, and one that has waited for maxSheddingWait is refused. The wait
-	// also bounds the refusals that one connection or stream can cause, each of which takes CPU time.
-	maxSheddingWait = 60 * time.Millisecond
-	// expiryInterval is the shortest time between two batches of refusals.
-	expiryInterval = 2 * time.Millisecond
+	// Until then, an operation that has waited for maxSheddingWait is refused. It was queued under a
+	// higher limit, and would start only to be abandoned.
+	maxSheddingWait = 700 * time.Millisecond
 )
 
 // ErrOverloaded reports an operation that was refused before it started.
@@ -87,15 +96,13 @@ type Limiter struct {
 	// All other times are relative to createdAt.
 	createdAt time.Time
 
-	// sheddingUntil is a [time.Duration]. It changes only under mutex.
+	// sheddingUntil is a [time.Duration]. Each request of a gateway reads it.
 	sheddingUntil atomic.Int64
 
 	mutex   sync.Mutex
 	limit   int
 	lanes   [classCount]lane
 	history loadHistory
-	// isExpiryPending is true while a timer is set to call refuseExpiredWaiters.
-	isExpiryPending bool
 }
 
 // lane holds the operations of one class. None waits while one may start.
@@ -111,10 +118,10 @@ func (l *lane) getLongestWait(now time.Duration) time.Duration {
 	return 0
 }
 
-func (l *lane) endWait(element *list.Element, err error) {
-	queued := l.waiters.Remove(element).(*waiter)
-	queued.err = err
-	close(queued.done)
+func (l *lane) endOldestWait(err error) {
+	oldest := l.waiters.Remove(l.waiters.Front()).(*waiter)
+	oldest.err = err
+	close(oldest.done)
 }
 
 type waiter struct {
@@ -138,11 +145,16 @@ func (l *Limiter) IsOverloaded() bool {
 }
 
 // IsShedding reports whether an operation was refused in the last second.
-func (l *Limiter) IsShedding() bool { return l.isSheddingAt(l.getTime()) }
+func (l *Limiter) IsShedding() bool { return l.isSheddingAt(time.Since(l.createdAt)) }
 
 func (l *Limiter) isSheddingAt(now time.Duration) bool { return int64(now) < l.sheddingUntil.Load() }
 
-func (l *Limiter) getTime() time.Duration { return time.Since(l.createdAt) }
+// RecordRefusal prolongs the shedding, for an operation that the caller has refused itself.
+func (l *Limiter) RecordRefusal() { l.prolongShedding(time.Since(l.createdAt)) }
+
+func (l *Limiter) prolongShedding(now time.Duration) {
+	l.sheddingUntil.Store(int64(now + sheddingTime))
+}
 
 type exemptionKey struct{}
 
@@ -153,15 +165,15 @@ func WithExemption(ctx context.Context) context.Context {
 }
 
 // AcquireSlot returns nil once the operation may start; the caller must then call
-// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded], when ctx ends or, while shedding,
-// after maxSheddingWait.
+// [Limiter.ReleaseSlot]. Otherwise it returns [ErrOverloaded], at once unless ctx ends
+// or shedding starts during the wait.
 func (l *Limiter) AcquireSlot(ctx context.Context, class Class) error {
 	if l.takeReservation(ctx, class) {
 		return nil
 	}
-	element := l.enqueueOperation(ctx, class)
+	element, err := l.enqueueOperation(ctx, class)
 	if element == nil {
-		return nil
+		return err
 	}
 	queued := element.Value.(*waiter)
 	select {
@@ -172,51 +184,28 @@ func (l *Limiter) AcquireSlot(ctx context.Context, class Class) error {
 	}
 }
 
-// enqueueOperation returns nil if the operation has started.
-func (l *Limiter) enqueueOperation(ctx context.Context, class Class) (element *list.Element) {
+// enqueueOperation returns no element if the operation has started or is refused.
+func (l *Limiter) enqueueOperation(ctx context.Context, class Class) (*list.Element, error) {
+	now, own := time.Since(l.createdAt), &l.lanes[class]
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, own := l.getTime(), &l.lanes[class]
 	l.advanceTime(now)
 	if !l.isSheddingAt(now) && l.shouldStartShedding(now, class) {
-		l.sheddingUntil.Store(int64(now + sheddingTime))
+		l.prolongShedding(now)
 		if l.getCongestion() > sheddingPolicy.targetCongestion {
-			l.limit = min(l.limit, sheddingPolicy.minCost+l.history.estimateCost(minServiceTime))
+			l.limit = min(l.limit, sheddingPolicy.getMinLimit(&l.history))
 		}
 	}
-	if l.canStart(class) || ctx.Value(exemptionKey{}) != nil {
+	switch {
+	case l.canStart(class), ctx.Value(exemptionKey{}) != nil:
 		own.runningCount++
-	} else {
-		element = own.waiters.PushBack(&waiter{queuedAt: now, done: make(chan struct{})})
+		return nil, nil
+	case l.isSheddingAt(now) && l.isQueueFull(class):
+		l.prolongShedding(now)
+		return nil, ErrOverloaded
+	default:
+		return own.waiters.PushBack(&waiter{queuedAt: now, done: make(chan struct{})}), nil
 	}
-	l.scheduleExpiry(now)
-	return element
-}
-
-// scheduleExpiry sets the timer for the oldest waiter, if the limiter is shedding.
-func (l *Limiter) scheduleExpiry(now time.Duration) {
-	reads, writes := &l.lanes[ClassRead], &l.lanes[ClassWrite]
-	if l.isExpiryPending || reads.waiters.Len()+writes.waiters.Len() == 0 || !l.isSheddingAt(now) {
-		return
-	}
-	l.isExpiryPending = true
-	remainingTime := maxSheddingWait - max(reads.getLongestWait(now), writes.getLongestWait(now))
-	time.AfterFunc(max(remainingTime, expiryInterval), l.refuseExpiredWaiters)
-}
-
-func (l *Limiter) refuseExpiredWaiters() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	now := l.getTime()
-	l.advanceTime(now)
-	for class := range classCount {
-		for own := &l.lanes[class]; own.getLongestWait(now) >= maxSheddingWait; {
-			own.endWait(own.waiters.Front(), ErrOverloaded)
-			l.sheddingUntil.Store(int64(now + sheddingTime))
-		}
-	}
-	l.isExpiryPending = false
-	l.scheduleExpiry(now)
 }
 
 func (l *Limiter) getRunningCost() (cost int) {
@@ -228,6 +217,12 @@ func (l *Limiter) getRunningCost() (cost int) {
 
 func (l *Limiter) canStart(class Class) bool {
 	return l.getRunningCost() < l.limit || l.lanes[class].runningCount*classCosts[class] < l.limit/2
+}
+
+// isQueueFull applies while shedding. By Little's law, it bounds the mean latency to windowLength.
+func (l *Limiter) isQueueFull(class Class) bool {
+	own := &l.lanes[class]
+	return !l.canStart(class) && own.runningCount+own.waiters.Len() >= l.history.latestWindow.completionCounts[class]
 }
 
 func (l *Limiter) shouldStartShedding(now time.Duration, class Class) bool {
@@ -246,7 +241,8 @@ func (l *Limiter) shouldStartShedding(now time.Duration, class Class) bool {
 	recent := &l.history.latestWindow
 	completionCount, _ := recent.sumCompletions()
 	return backlog > largeBacklog && l.history.hasGrownFor(shortGrowthTime) ||
-		backlogCost > l.history.estimateCost(longGrowthTime) && l.history.hasGrownFor(longGrowthTime) ||
+		backlogCost > max(minGrownCost, l.history.estimateCost(longGrowthTime)) &&
+			l.history.hasGrownFor(longGrowthTime) ||
 		recent.abandonmentCount >= max(minAbandonmentCount, completionCount/completionsPerAbandonment)
 }
 
@@ -258,6 +254,11 @@ func (l *Limiter) advanceTime(now time.Duration) {
 	current := delayingPolicy
 	if l.isSheddingAt(now) {
 		current = sheddingPolicy
+		for class := range classCount {
+			for own := &l.lanes[class]; own.getLongestWait(now) > maxSheddingWait; {
+				own.endOldestWait(ErrOverloaded)
+			}
+		}
 	}
 	switch congestion, runningCost := l.getCongestion(), l.getRunningCost(); {
 	case congestion <= sheddingPolicy.targetCongestion && !l.isSheddingAt(now):
@@ -268,19 +269,15 @@ func (l *Limiter) advanceTime(now time.Duration) {
 		l.limit = min(l.limit, runningCost)
 		l.limit -= l.limit / decreaseDivisor
 	}
-	l.limit = min(max(l.limit, current.minCost+l.history.estimateCost(minServiceTime)), maxLimit)
-	l.admitWaiters(now)
+	l.limit = min(max(l.limit, current.getMinLimit(&l.history)), maxLimit)
+	l.admitWaiters()
 }
 
 // admitWaiters starts reads first.
-func (l *Limiter) admitWaiters(now time.Duration) {
+func (l *Limiter) admitWaiters() {
 	for class := range classCount {
 		for own := &l.lanes[class]; own.waiters.Len() > 0 && l.canStart(class); own.runningCount++ {
-			if l.isSheddingAt(now) {
-				own.endWait(own.waiters.Back(), nil)
-			} else {
-				own.endWait(own.waiters.Front(), nil)
-			}
+			own.endOldestWait(nil)
 		}
 	}
 }
@@ -302,7 +299,7 @@ func (l *Limiter) cancelWait(class Class, element *list.Element) error {
 
 // ReleaseSlot ends the operation that [Limiter.AcquireSlot] has started with ctx and class.
 func (l *Limiter) ReleaseSlot(ctx context.Context, class Class) {
-	now, isAbandoned := l.getTime(), ctx.Err() != nil
+	now, isAbandoned := time.Since(l.createdAt), ctx.Err() != nil
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.advanceTime(now)
@@ -311,10 +308,10 @@ func (l *Limiter) ReleaseSlot(ctx context.Context, class Class) {
 	} else {
 		counts.completionCounts[class]++
 	}
-	l.freeSlot(now, class)
+	l.freeSlot(class)
 }
 
-func (l *Limiter) freeSlot(now time.Duration, class Class) {
+func (l *Limiter) freeSlot(class Class) {
 	l.lanes[class].runningCount--
-	l.admitWaiters(now)
+	l.admitWaiters()
 }

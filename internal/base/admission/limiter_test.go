@@ -20,8 +20,6 @@ type cluster struct {
 const (
 	serviceTime = time.Millisecond
 	roundTrip   = 100 * time.Millisecond
-	// maxRefusalTime leaves a third of the documented 100 ms to the network and the scheduler.
-	maxRefusalTime = 67 * time.Millisecond
 )
 
 func (c *cluster) getCongestion() time.Duration {
@@ -53,8 +51,8 @@ func offerLoad(t *testing.T, serviceTime, interval, warmup time.Duration) (serve
 			if err == nil {
 				server.runOperation()
 				limiter.ReleaseSlot(t.Context(), ClassRead)
-			} else if elapsed >= warmup && time.Since(startedAt) > maxRefusalTime {
-				t.Errorf("a refusal took %s, expected at most %s", time.Since(startedAt), maxRefusalTime)
+			} else if time.Since(startedAt) > 0 {
+				t.Errorf("a refusal took %s, expected no wait", time.Since(startedAt))
 			}
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -40,7 +40,7 @@ func (r *Reservation) ReleaseUnused() {
 	if !r.isUsed.Swap(true) {
 		r.limiter.mutex.Lock()
 		defer r.limiter.mutex.Unlock()
-		r.limiter.freeSlot(r.limiter.getTime(), r.class)
+		r.limiter.freeSlot(r.class)
 	}
 }
 

@@ -19,6 +19,8 @@ func newFullLimiter(t *testing.T) *Limiter {
 	first := startRead(t.Context(), limiter)
 	time.Sleep(maxQueueingTime)
 	require.ErrorIs(t, limiter.AcquireSlot(t.Context(), ClassRead), ErrOverloaded)
+	time.Sleep(intervalLength)
+	require.ErrorIs(t, limiter.AcquireSlot(t.Context(), ClassRead), ErrOverloaded)
 	require.ErrorIs(t, <-first, ErrOverloaded)
 	require.True(t, limiter.IsShedding())
 	return limiter
@@ -32,17 +34,25 @@ func startRead(ctx context.Context, limiter *Limiter) <-chan error {
 	return result
 }
 
-func TestSheddingStartsTheNewestWaiterAndRefusesTheOldestOnTime(t *testing.T) {
+func TestRefusalByTheCallerProlongsTheShedding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newFullLimiter(t)
-		queuedAt, older := time.Now(), startRead(t.Context(), limiter)
-		time.Sleep(maxSheddingWait / 2)
-		newer := startRead(t.Context(), limiter)
-		limiter.ReleaseSlot(t.Context(), ClassRead)
-		require.NoError(t, <-newer)
-		require.ErrorIs(t, <-older, ErrOverloaded)
-		require.Equal(t, maxSheddingWait, time.Since(queuedAt), "no arrival is needed for the refusal")
-		time.Sleep(sheddingTime)
+		time.Sleep(sheddingTime / 2)
+		limiter.RecordRefusal()
+		time.Sleep(sheddingTime - 1)
+		require.True(t, limiter.IsShedding())
+		time.Sleep(1)
+		require.False(t, limiter.IsShedding())
+	})
+}
+
+func TestFewWorkersThatStartSlowlyOnANewClientAreNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewLimiter(func() time.Duration { return 2 * sheddingPolicy.targetCongestion })
+		for range minGrownCost / classCosts[ClassWrite] {
+			time.Sleep(intervalLength / 2)
+			require.NoError(t, limiter.AcquireSlot(t.Context(), ClassWrite))
+		}
 		require.False(t, limiter.IsShedding())
 	})
 }
