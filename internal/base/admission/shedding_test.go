@@ -39,9 +39,9 @@ func TestRefusalByTheCallerProlongsTheShedding(t *testing.T) {
 		limiter := newFullLimiter(t)
 		time.Sleep(sheddingTime / 2)
 		limiter.RecordRefusal()
-		time.Sleep(sheddingTime - 1)
+		time.Sleep(sheddingTime - time.Nanosecond)
 		require.True(t, limiter.IsShedding())
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		require.False(t, limiter.IsShedding())
 	})
 }
