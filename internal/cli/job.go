@@ -12,9 +12,15 @@ import (
 
 // addThrottleFlags adds the flags of limits, apart from its rate, whose unit depends on the command.
 func addThrottleFlags(command *cobra.Command, limits *bulk.Limits, defaultConcurrency int, itemName string) {
-	command.Flags().IntVar(&limits.Concurrency, "concurrency", defaultConcurrency, "most "+itemName+" in progress")
-	command.Flags().DurationVar(&limits.MaxQueueingDelay, "max-queueing-delay", bulk.DefaultMaxQueueingDelay,
-		"slow down while calls to a group queue for longer than this; 0 never yields to clients")
+	addConcurrencyFlags(command, &limits.Concurrency, &limits.MaxQueueingDelay, defaultConcurrency, itemName)
+}
+
+func addConcurrencyFlags(
+	command *cobra.Command, concurrency *int, maxQueueingDelay *time.Duration, defaultConcurrency int, itemName string,
+) {
+	command.Flags().IntVar(concurrency, "concurrency", defaultConcurrency, "most "+itemName+" in progress")
+	command.Flags().DurationVar(maxQueueingDelay, "max-queueing-delay", bulk.DefaultMaxQueueingDelay,
+		"slow down while the job delays the calls of a group by more than this; 0 never yields to clients")
 }
 
 func addShardFlag(command *cobra.Command, shard *bulk.Shard) {
@@ -28,7 +34,7 @@ func addCheckpointFlag(command *cobra.Command, file *string) {
 
 // printJobProgress prints the state of a run whose items are secrets.
 func (p *progressLog) printJobProgress(progress *bulk.Progress) {
-	if time.Since(p.printedAt) < progressInterval {
+	if !p.isDue() {
 		return
 	}
 	var text strings.Builder

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,24 +10,28 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 )
 
-const defaultScanConcurrency = 16
-
 // writerKeyFlags are the flags of the commands on the writer_key_file of a client.
 type writerKeyFlags struct {
 	bulkFlags
-	concurrency int
-	isJSON      bool
+	limits         bulk.Limits
+	shard          bulk.Shard
+	checkpointFile string
+	isJSON         bool
 }
 
 func (f *writerKeyFlags) addScanFlags(command *cobra.Command) {
 	f.addFlags(command)
 	f.addAccessLogFlag(command)
-	command.Flags().IntVar(&f.concurrency, "concurrency", defaultScanConcurrency, "number of paths in progress")
+	addThrottleFlags(command, &f.limits, keyadmin.DefaultScanConcurrency, "paths")
+	command.Flags().Float64Var(&f.limits.Rate, "rate", 0, "most paths in a second; 0 means no limit")
 }
 
 func (f *writerKeyFlags) loadRing() (*config.Client, *writerkey.Ring, error) {
@@ -52,8 +55,8 @@ func (f *writerKeyFlags) updateRing(change func(*writerkey.Ring) (*writerkey.Rin
 }
 
 func (f *writerKeyFlags) useVault(command *cobra.Command, settings *config.Client, operation func(*bulkClient) error) error {
-	if f.concurrency < 1 {
-		return fmt.Errorf("--concurrency is %d, expected at least 1", f.concurrency)
+	if err := f.limits.Validate(); err != nil {
+		return err
 	}
 	vault, err := f.openBulkClient(command, settings)
 	if err != nil {
@@ -63,9 +66,26 @@ func (f *writerKeyFlags) useVault(command *cobra.Command, settings *config.Clien
 	return errors.Join(err, vault.Close())
 }
 
-func (f *writerKeyFlags) scanValues(ctx context.Context, vault *bulkClient, rewriteRing *writerkey.Ring) (*keyadmin.WriterKeyUsage, error) {
+func (f *writerKeyFlags) scanValues(
+	command *cobra.Command, vault *bulkClient, rewriteRing *writerkey.Ring,
+) (_ *keyadmin.WriterKeyUsage, err error) {
+	opened := embedded.GetCoordinator(vault.vault)
+	options := keyadmin.ScanOptions{
+		RewriteRing: rewriteRing, Shard: f.shard,
+		GetRange: func(path string) placement.RangeIndex { return opened.GetMap().HashPath(path).GetRange() },
+	}
+	if rewriteRing != nil {
+		jobName := fmt.Sprintf("rewrite of shard %v of cluster %v under key %v",
+			&f.shard, writerkey.NewClusterID(opened.GetMap().Get().Salt), rewriteRing.GetActiveID())
+		if options.Checkpoint, err = bulk.OpenCheckpoint(f.checkpointFile, jobName); err != nil {
+			return nil, err
+		}
+	}
+	throttle, stopThrottle := bulk.StartThrottle(opened, f.limits)
+	defer stopThrottle()
+	options.Throttle, options.OnProgress = throttle, newProgressLog(command.ErrOrStderr()).printJobProgress
 	logged := accesslog.RewriteClient{Client: &vault.Client, Rewriter: vault.vault}
-	return keyadmin.ScanValues(ctx, logged, keyadmin.ScanOptions{RewriteRing: rewriteRing, Concurrency: f.concurrency})
+	return keyadmin.ScanValues(command.Context(), logged, options)
 }
 
 func newWriterKeyCreateCommand() *cobra.Command {
@@ -207,7 +227,7 @@ func newWriterKeyRewriteCommand() *cobra.Command {
 		Long: "Write the same bytes under the active key, also those of soft-deleted secrets. It changes no\n" +
 			"version, never undoes a concurrent put or delete, and a repeated run skips what is done. It needs\n" +
 			"read and write on all paths. Run `keys sign` afterwards.",
-		Example: "  sharevault keys writer rewrite --concurrency 64",
+		Example: "  sharevault keys writer rewrite --checkpoint rewrite.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, ring, err := flags.loadRing()
@@ -219,13 +239,16 @@ func newWriterKeyRewriteCommand() *cobra.Command {
 			}
 			var usage *keyadmin.WriterKeyUsage
 			err = flags.useVault(command, settings, func(vault *bulkClient) (err error) {
-				usage, err = flags.scanValues(command.Context(), vault, ring)
+				usage, err = flags.scanValues(command, vault, ring)
 				return err
 			})
 			if usage == nil {
 				return err
 			}
 			text := fmt.Sprintf("rewrote %d values; %d failed\n", usage.RewrittenCount, usage.FailedCount)
+			if usage.UnreadableOldCount > 0 {
+				text += fmt.Sprintf("%d old versions are unreadable; `keys writer remove` names them\n", usage.UnreadableOldCount)
+			}
 			for _, id := range ring.ListIDs() {
 				text += fmt.Sprintf("key %v: %d values\n", id, usage.ValueCounts[id.String()])
 			}
@@ -233,6 +256,8 @@ func newWriterKeyRewriteCommand() *cobra.Command {
 		},
 	}
 	flags.addScanFlags(command)
+	addShardFlag(command, &flags.shard)
+	addCheckpointFlag(command, &flags.checkpointFile)
 	addJSONFlag(command, &flags.isJSON)
 	return command
 }
@@ -258,7 +283,7 @@ func newWriterKeyRemoveCommand() *cobra.Command {
 			}
 			if err == nil && !isForced {
 				err = flags.useVault(command, settings, func(vault *bulkClient) error {
-					return flags.checkKeyIsUnused(command.Context(), vault, ring, id)
+					return flags.checkKeyIsUnused(command, vault, ring, id)
 				})
 			}
 			if err != nil {

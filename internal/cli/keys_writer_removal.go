@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/spf13/cobra"
+
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
@@ -20,15 +22,15 @@ const referenceExpiryTime = writerkey.MaxReferenceAge * 11 / 10
 var errKeyNotDeclared = errors.New("no newer key is declared, so writers may still use this one; activate a newer key, and run `keys sign`")
 
 // checkKeyIsUnused returns nil if no value is under the inactive key id, and no write under it can still be chosen.
-func (f *writerKeyFlags) checkKeyIsUnused(ctx context.Context, vault *bulkClient, ring *writerkey.Ring, id writerkey.KeyID) error {
+func (f *writerKeyFlags) checkKeyIsUnused(command *cobra.Command, vault *bulkClient, ring *writerkey.Ring, id writerkey.KeyID) error {
 	if !(signing.Rights{Peer: &vault.peer}).MayRefresh("") {
 		return fmt.Errorf("%w: the certificate of %v lacks the right to write all paths", client.ErrPermissionDenied, vault.peer)
 	}
-	writersErr := awaitWritersOfKey(ctx, vault, ring, id)
+	writersErr := awaitWritersOfKey(command.Context(), vault, ring, id)
 	if writersErr != nil && !errors.Is(writersErr, errKeyNotDeclared) {
 		return writersErr
 	}
-	usage, err := f.scanValues(ctx, vault, nil)
+	usage, err := f.scanValues(command, vault, nil)
 	switch {
 	case err != nil:
 		return err

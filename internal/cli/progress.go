@@ -19,9 +19,11 @@ func newProgressLog(output io.Writer) *progressLog {
 	return &progressLog{output: output, startedAt: time.Now(), printedAt: time.Now()}
 }
 
+func (p *progressLog) isDue() bool { return time.Since(p.printedAt) >= progressInterval }
+
 // printLine prints nothing within progressInterval of the previous line.
 func (p *progressLog) printLine(format string, arguments ...any) {
-	if time.Since(p.printedAt) >= progressInterval {
+	if p.isDue() {
 		p.printedAt = time.Now()
 		fmt.Fprintf(p.output, format+"\n", arguments...)
 	}

@@ -93,6 +93,7 @@ func newRebalanceCommand() *cobra.Command {
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "print the plan and change nothing")
 	command.Flags().Int64Var(&options.BytesPerSecond, "bytes-per-second", rebalance.DefaultBytesPerSecond, "budget for copied items, and for the contributions to lost ones")
+	addConcurrencyFlags(command, &options.Concurrency, &options.MaxQueueingDelay, rebalance.DefaultConcurrency, "secrets")
 	command.Flags().IntVar(&options.BatchRangeCount, "batch-ranges", rebalance.DefaultBatchRangeCount, "number of key ranges that move at once")
 	command.Flags().DurationVar(&options.StallTimeout, "stall-timeout", rebalance.DefaultStallTimeout, "fail after this long without progress")
 	return command
@@ -131,6 +132,9 @@ func formatMoves(report *rebalance.Report) string {
 	fmt.Fprintln(&text, "GROUP\tSITE\tSTATE\tRANGES BEFORE\tRANGES AFTER")
 	for _, group := range report.Groups {
 		fmt.Fprintf(&text, "%d\t%s\t%s\t%d\t%d\n", group.Group, group.Site, cmp.Or(group.State, "active"), group.RangeCount, group.PlannedRangeCount)
+	}
+	if report.PostponedKeyCount > 0 && report.Phase == rebalance.PhaseDone {
+		fmt.Fprintf(&text, "%d secrets have an old version that could not move; run rebalance again later\n", report.PostponedKeyCount)
 	}
 	if report.Phase == rebalance.PhasePlanning {
 		fmt.Fprintf(&text, "%d moves are planned, %.1f%% of all stripes\n", report.RemainingMoveCount,

@@ -25,6 +25,7 @@ var rebuildReasonTexts = map[rebuild.Reason]string{
 	rebuild.ReasonUnverifiable:    "have no digest and only 8 reachable shares; --allow-unverified rebuilds them",
 	rebuild.ReasonDigestsDisagree: "have surviving items with different digests",
 	rebuild.ReasonMismatch:        "received a wrong contribution, and nothing wrong was stored",
+	rebuild.ReasonPostponed:       "belong to old versions, which the next pass checks",
 	rebuild.ReasonInterrupted:     "had a participant that failed or refused",
 }
 
@@ -63,15 +64,18 @@ func newRebuildCommand() *cobra.Command {
 	flags.addFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.Flags().Int64Var(&options.BytesPerSecond, "bytes-per-second", rebuild.DefaultBytesPerSecond, "budget for the contributions of all helpers together")
+	addConcurrencyFlags(command, &options.Concurrency, &options.MaxQueueingDelay, rebuild.DefaultConcurrency, "orders")
+	addShardFlag(command, &options.Shard)
 	command.Flags().DurationVar(&options.StallTimeout, "stall-timeout", rebuild.DefaultStallTimeout, "fail after this long without progress")
 	command.Flags().BoolVar(&options.AllowsUnverified, "allow-unverified", false, "rebuild a wholly lost stripe from exactly 8 shares, although a wrong contribution is then undetectable")
 	return command
 }
 
 func (p *progressLog) printRebuildProgress(report *rebuild.Report) {
-	if report.ScannedFraction > 0 {
-		p.printLine("pass %d: %.0f%% scanned, %d of %d stripes incomplete; %d rebuilt so far with %.1f MB", report.PassCount,
-			100*report.ScannedFraction, report.GetIncompleteCount(), report.StripeCount, report.RebuiltStripeCount, float64(report.ContributionBytes)/1e6)
+	if p.isDue() && report.PassCount > 0 {
+		p.printLine("pass %d: %d of %d stripes incomplete; %d rebuilt so far with %.1f MB%s", report.PassCount,
+			report.GetIncompleteCount(), report.StripeCount, report.RebuiltStripeCount, float64(report.ContributionBytes)/1e6,
+			formatEstimate(report.ScannedFraction, report.RemainingTime))
 	}
 }
 
@@ -87,6 +91,9 @@ func formatRebuildReport(report *rebuild.Report) string {
 	}
 	for _, reason := range slices.Sorted(maps.Keys(report.IncompleteStripeCounts)) {
 		fmt.Fprintf(&text, "%d stripes %s\n", report.IncompleteStripeCounts[reason], rebuildReasonTexts[reason])
+	}
+	if report.LostVersionCount > 0 {
+		fmt.Fprintf(&text, "%d old versions have too few items left, and stay unreadable\n", report.LostVersionCount)
 	}
 	if len(report.UnavailableGroups) > 0 {
 		fmt.Fprintf(&text, "groups %v have fewer than 7 caught-up nodes\n", report.UnavailableGroups)

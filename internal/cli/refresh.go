@@ -22,7 +22,7 @@ func newRefreshCommand() *cobra.Command {
 		Short: "Replace the shares of secrets by new ones, without combining them",
 		Long: "Give secrets new shares that do not combine with the old ones. Versions stay the same, and neither this\n" +
 			"command nor any node sees a secret. Without paths, it takes first the secrets that have been on a spare, in a\n" +
-			"handoff site or on a replaced disk, and then those above the maximum age, oldest first. Run it again to resume.\n" +
+			"handoff site or on a replaced disk, and then those above the maximum age. Run it again to resume.\n" +
 			"The exit code is 0 only if no secret remains due.",
 		Example: "  sharevault refresh                                # one pass\n" +
 			"  sharevault refresh --continuous --rate 50 --json  # as a service; one line for each pass\n" +
@@ -48,6 +48,11 @@ func newRefreshCommand() *cobra.Command {
 			if report.Pass > 0 && !report.IsFinished {
 				printer.printReport(&report)
 			}
+			if report.Pass > 0 && !report.IsComplete() && len(paths) == 0 && !options.IsContinuous &&
+				options.MaxAge < refresh.DefaultMaxAge {
+				fmt.Fprintf(command.ErrOrStderr(), "to resume, replace --max-age by --before %s\n",
+					report.Cutoff.UTC().Format(time.RFC3339Nano))
+			}
 			switch {
 			case options.IsContinuous && command.Context().Err() != nil:
 				err = nil
@@ -62,6 +67,8 @@ func newRefreshCommand() *cobra.Command {
 	flags.addFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report of each pass as one line of JSON")
 	command.Flags().Float64Var(&options.SecretsPerSecond, "rate", refresh.DefaultSecretsPerSecond, "most secrets to refresh in a second")
+	addConcurrencyFlags(command, &options.Concurrency, &options.MaxQueueingDelay, refresh.DefaultConcurrency, "refreshes")
+	addShardFlag(command, &options.Shard)
 	command.Flags().DurationVar(&options.MaxAge, "max-age", refresh.DefaultMaxAge, "refresh shares that are older than this; 0 selects all")
 	command.Flags().TimeVar(&options.DealtBefore, "before", time.Time{}, []string{time.RFC3339Nano}, "also refresh shares from before this RFC 3339 time")
 	command.Flags().BoolVar(&options.IsContinuous, "continuous", false, "repeat the pass until the process is interrupted")
@@ -81,9 +88,10 @@ type refreshPrinter struct {
 func (p *refreshPrinter) printProgress(report refresh.Report) {
 	if report.IsFinished {
 		p.printReport(&report)
-	} else {
-		p.progress.printLine("pass %d: %d refreshed, %d failed, %d queued after %.0f s",
-			report.Pass, report.RefreshedCount, report.FailedCount, report.GetPendingCount(), report.ElapsedSeconds)
+	} else if p.progress.isDue() {
+		p.progress.printLine("pass %d: %d refreshed, %d failed, %d queued after %.0f s%s",
+			report.Pass, report.RefreshedCount, report.FailedCount, report.GetPendingCount(), report.ElapsedSeconds,
+			formatEstimate(report.Fraction, report.RemainingTime))
 	}
 }
 

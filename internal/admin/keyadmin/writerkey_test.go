@@ -48,7 +48,7 @@ func createSavedRing(t *testing.T) (*writerkey.Ring, []writerkey.KeyID) {
 func TestRewriteMovesNoValueToAnOlderKey(t *testing.T) {
 	ring, ids := createSavedRing(t)
 	vault := &keyedVault{ring: ring}
-	_, err := ScanValues(t.Context(), vault, ScanOptions{RewriteRing: ring, Concurrency: 1})
+	_, err := ScanValues(t.Context(), vault, ScanOptions{RewriteRing: ring})
 	require.Equal(t, []string{ids[0].String()}, vault.rewrittenPaths)
 	require.ErrorContains(t, err, ids[2].String()+" is newer than the active key")
 }

@@ -38,6 +38,9 @@ type Job[Item any] struct {
 	ProcessItem func(ctx context.Context, item *Item) (Outcome, error)
 	// GetCost returns the units of [Limits.Rate] that an attempt of item takes. If it is nil, that is 1.
 	GetCost func(item *Item) int
+	// OnResult, if not nil, receives the result of the last attempt of each item, unless the run was interrupted.
+	// Its calls and those of [Options.OnProgress] are never concurrent.
+	OnResult func(item *Item, outcome Outcome, err error)
 	// CommitPage, if not nil, receives the pages of a part in order, up to the first with a failed item.
 	// The checkpoint passes a page only after this call.
 	CommitPage func(ctx context.Context, part int, page Page[Item]) error
@@ -49,8 +52,16 @@ type Job[Item any] struct {
 	StopsAtFailure bool
 }
 
+// NewListJob returns a job with one page of items. The caller sets ProcessItem.
+func NewListJob[Item any](items []Item) *Job[Item] {
+	return &Job[Item]{PartCount: 1, ListPages: func(_ context.Context, _ int, _ string, emit func(Page[Item]) error) error {
+		return emit(Page[Item]{Items: items, Fraction: 1})
+	}}
+}
+
 // Options control one [Run].
 type Options struct {
+	// Throttle may be nil, for one item at a time.
 	Throttle *Throttle
 	// RetryTimeout is the time from its first failure for which an operation is retried.
 	RetryTimeout time.Duration
@@ -68,6 +79,7 @@ type Progress struct {
 	ListedCount, FinishedCount, FailedCount int
 	// FailedPartCount counts the parts that could not be listed or committed.
 	FailedPartCount int
+	LastPartError   error
 	// Failures holds the errors of the first failed items and parts.
 	Failures []error
 	// Fraction is the finished share of the job, and InitialFraction that at the start of this run.

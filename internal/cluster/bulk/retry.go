@@ -12,8 +12,8 @@ import (
 const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 4 * time.Second
-	// The passes of [RepeatPasses] take at most half of the time, while the wait is within these bounds.
-	minPassInterval = 100 * time.Millisecond
+	// MinPassInterval is the least wait of [RepeatPasses]. Up to maxPassInterval, it waits as long as a pass took.
+	MinPassInterval = 100 * time.Millisecond
 	maxPassInterval = time.Second
 )
 
@@ -69,7 +69,7 @@ func RepeatPasses(ctx context.Context, stallTimeout time.Duration, runPass func(
 		case time.Since(progressTime) >= stallTimeout:
 			return ErrStalled
 		}
-		if timing.SleepFor(ctx, min(max(time.Since(startTime), minPassInterval), maxPassInterval)) != nil {
+		if timing.SleepFor(ctx, min(max(time.Since(startTime), MinPassInterval), maxPassInterval)) != nil {
 			return context.Cause(ctx)
 		}
 	}

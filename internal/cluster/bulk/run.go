@@ -45,6 +45,9 @@ type pendingPage[Item any] struct {
 func Run[Item any](ctx context.Context, job *Job[Item], options Options) (Progress, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if options.Throttle == nil {
+		options.Throttle = NewThrottle(Limits{Concurrency: 1})
+	}
 	if options.Checkpoint == nil {
 		options.Checkpoint = newCheckpoint("", "")
 	}
@@ -147,12 +150,12 @@ func (r *run[Item]) startItems(ctx context.Context, page *pendingPage[Item]) {
 	for index := range page.Items {
 		item := &page.Items[index]
 		if err := r.acquireSlot(ctx, item); err != nil {
-			r.finishItem(ctx, page, "", err)
+			r.finishItem(ctx, page, item, "", err)
 			continue
 		}
 		go func() {
 			outcome, err := r.processItem(ctx, item)
-			r.finishItem(ctx, page, outcome, err)
+			r.finishItem(ctx, page, item, outcome, err)
 		}()
 	}
 }
@@ -176,7 +179,7 @@ func (r *run[Item]) processItem(ctx context.Context, item *Item) (Outcome, error
 	}
 }
 
-func (r *run[Item]) finishItem(ctx context.Context, page *pendingPage[Item], outcome Outcome, err error) {
+func (r *run[Item]) finishItem(ctx context.Context, page *pendingPage[Item], item *Item, outcome Outcome, err error) {
 	defer page.items.Done()
 	r.updateProgress(func() {
 		switch page.hasFailure = page.hasFailure || err != nil; {
@@ -189,14 +192,16 @@ func (r *run[Item]) finishItem(ctx context.Context, page *pendingPage[Item], out
 			r.progress.Counts[outcome]++
 			page.counts[outcome]++
 		}
-		r.progress.FinishedCount++
+		if r.progress.FinishedCount++; r.OnResult != nil {
+			r.OnResult(item, outcome, err)
+		}
 	})
 }
 
 func (r *run[Item]) failPart(ctx context.Context, err error) {
 	if ctx.Err() == nil {
 		r.updateProgress(func() {
-			r.progress.FailedPartCount++
+			r.progress.FailedPartCount, r.progress.LastPartError = r.progress.FailedPartCount+1, err
 			r.recordFailure(err)
 		})
 	}

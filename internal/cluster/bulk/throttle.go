@@ -19,7 +19,13 @@ const (
 	// burstSeconds lets a high rate make up for timers that fire late.
 	burstSeconds = 0.02
 	// The slot count stays above 1/minSlotDivisor of [Limits.Concurrency], so a job ends under any load.
-	minSlotDivisor = 128
+	minSlotDivisor = 64
+	// The delay that remains at the least slot count has other causes, such as jitter. A job tolerates
+	// ambientFactor times that as well, up to maxAmbientFactor times [Limits.MaxQueueingDelay].
+	ambientFactor    = 2
+	maxAmbientFactor = 15
+	// Each measurement moves the ambient delay by 1/ambientDivisor of their difference.
+	ambientDivisor = 16
 	// Each measurement multiplies the slot count by one of these. startFactor applies until the first decrease.
 	startFactor    = 2
 	increaseFactor = 1.1
@@ -32,8 +38,10 @@ type Limits struct {
 	Concurrency int
 	// Rate bounds the cost of the items that start in a second. 0 means no bound.
 	Rate float64
-	// MaxQueueingDelay is the delay of calls in the slowest group above which the job lowers its concurrency, so
-	// that it takes only the capacity that clients leave. With 0 it never yields.
+	// Burst, if it is not 0, is the cost that may start at once after a pause.
+	Burst int
+	// MaxQueueingDelay is the delay that the job may add to the calls of any group. Above it, the job lowers its
+	// concurrency, and so takes only the capacity that clients leave. With 0 it never yields.
 	MaxQueueingDelay time.Duration
 }
 
@@ -63,6 +71,7 @@ type Throttle struct {
 	// wasFull is true if an item has waited for a slot since the last measurement.
 	wasFull      bool
 	hasDecreased bool
+	ambientDelay time.Duration
 }
 
 // NewThrottle returns a throttle that never yields. limits must be valid. See also [StartThrottle].
@@ -72,7 +81,8 @@ func NewThrottle(limits Limits) *Throttle {
 		queueHead: timing.NewSemaphore(1), onChange: timing.NewSignal(),
 	}
 	if limits.Rate > 0 {
-		t.limiter = rate.NewLimiter(rate.Limit(limits.Rate), 1+int(min(limits.Rate*burstSeconds, math.MaxInt32)))
+		burst := max(limits.Burst, 1+int(min(limits.Rate*burstSeconds, math.MaxInt32)))
+		t.limiter = rate.NewLimiter(rate.Limit(limits.Rate), burst)
 	}
 	return t
 }
@@ -143,8 +153,12 @@ func (t *Throttle) isBusy() bool {
 func (t *Throttle) applyQueueingDelay(delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	maxAmbientDelay := maxAmbientFactor * t.limits.MaxQueueingDelay / ambientFactor
+	if delay < t.ambientDelay || t.runningCount <= int(t.getMinSlotCount()) {
+		t.ambientDelay = min(t.ambientDelay+(delay-t.ambientDelay)/ambientDivisor, maxAmbientDelay)
+	}
 	switch {
-	case delay > t.limits.MaxQueueingDelay:
+	case delay > t.limits.MaxQueueingDelay+ambientFactor*t.ambientDelay:
 		t.slotCount, t.hasDecreased = min(t.slotCount, float64(t.runningCount+1))*decreaseFactor, true
 	case t.wasFull && t.hasDecreased:
 		t.slotCount *= increaseFactor

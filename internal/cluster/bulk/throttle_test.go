@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -64,4 +65,16 @@ func TestThrottleTakesTheCapacityThatClientsLeave(t *testing.T) {
 		cancel()
 		<-isFinished
 	})
+}
+
+func TestJitterThatTheJobDoesNotCauseSlowsItLittle(t *testing.T) {
+	const concurrency, roundCount = 1024, 2000
+	throttle := NewThrottle(Limits{Concurrency: concurrency, MaxQueueingDelay: DefaultMaxQueueingDelay})
+	random, slotSum := rand.New(rand.NewPCG(1, 1)), 0
+	for range roundCount {
+		throttle.runningCount, throttle.wasFull = int(throttle.slotCount), true
+		throttle.applyQueueingDelay(time.Duration(4+random.IntN(8)) * time.Millisecond)
+		slotSum += throttle.runningCount
+	}
+	require.Greater(t, slotSum/roundCount, concurrency/2)
 }

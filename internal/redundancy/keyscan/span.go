@@ -3,10 +3,12 @@
 // A request names a [Span]. The node visits its keys in ascending order with [VisitPage], and
 // replies with the [Position] at which the page ended. A page can end at any key, so its size
 // and duration do not depend on the number of keys. Nodes keep no state between pages.
+// A [Scanner] joins the pages of all nodes into windows, which [NewJob] passes to the driver of bulk jobs.
 package keyscan
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,6 +16,9 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
+
+// ErrSlowNode reports a node that needs too many pages, or far longer than its group.
+var ErrSlowNode = errors.New("the scan of the node is too slow")
 
 // Position is the first 7 bytes of a key, or [End].
 type Position uint64
@@ -35,6 +40,9 @@ const (
 
 // GetPosition returns the position of key.
 func GetPosition(key placement.KeyID) Position { return Position(binary.BigEndian.Uint64(key[:]) >> 8) }
+
+// GetRange returns the key range of p, or the number of key ranges for [End].
+func (p Position) GetRange() placement.RangeIndex { return placement.RangeIndex(p / positionsPerRange) }
 
 // Code implements [codec.Message].
 func (p *Position) Code(c *codec.Codec) { codec.Index(c, p, End+1) }
@@ -61,10 +69,23 @@ func (s *Span) GetRangeFraction(index placement.RangeIndex) float64 {
 	return float64(max(start, end)-start) / float64(positionsPerRange)
 }
 
-// Contains reports whether s selects key.
-func (s *Span) Contains(key placement.KeyID) bool {
-	position := GetPosition(key)
-	return s.Start <= position && position < s.End && s.containsRange(key.GetRange())
+// ListRanges returns those of Ranges that lie at least in part from Start to End.
+func (s *Span) ListRanges() []placement.RangeIndex {
+	return slices.DeleteFunc(slices.Clone(s.Ranges), func(index placement.RangeIndex) bool {
+		return s.GetRangeFraction(index) == 0
+	})
+}
+
+// CountRanges returns the sum of [Span.GetRangeFraction] over Ranges.
+func (s *Span) CountRanges() (count float64) {
+	for _, index := range s.Ranges {
+		count += s.GetRangeFraction(index)
+	}
+	return count
+}
+
+func (s *Span) containsPosition(position Position) bool {
+	return s.Start <= position && position < s.End && s.containsRange(position.GetRange())
 }
 
 func (s *Span) containsRange(index placement.RangeIndex) bool {

@@ -1,54 +1,112 @@
 package keyscan
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/storage/replica/replicatest"
 )
 
-// scanWindows scans keys on nodes whose pages have at most the given numbers of keys. It
-// returns the keys and the failures of each node, and the number of windows.
-func scanWindows(
-	keys keySet, pageKeyCounts []int,
-) (received [][]placement.KeyID, failureCounts []int, windowCount int) {
-	received, failureCounts = make([][]placement.KeyID, len(pageKeyCounts)), make([]int, len(pageKeyCounts))
-	for windows := NewWindows(SelectAll()); !windows.IsFinished(); windowCount++ {
-		pages := make([][]placement.KeyID, len(pageKeyCounts))
-		window, errs := windows.ScanNext(len(pages), func(index int, span Span) (Position, error) {
-			return VisitPage(keys, span, func(key placement.KeyID) (Cost, error) {
-				pages[index] = append(pages[index], key)
-				return Cost{ReadCount: MaxPageReadCount / pageKeyCounts[index]}, nil
-			})
-		})
-		for index, page := range pages {
-			isOutside := func(key placement.KeyID) bool { return !window.Contains(key) }
-			received[index] = append(received[index], slices.DeleteFunc(page, isOutside)...)
-			if errs[index] != nil {
-				failureCounts[index]++
-			}
-		}
-	}
-	return received, failureCounts, windowCount
+type fetchFunc func(node placement.NodeID, span Span) ([]placement.KeyID, Position, error)
+
+// listWindows runs a job over all key ranges of groupCount groups.
+func listWindows(t *testing.T, groupCount int, fetch fetchFunc) (windows []*Window[placement.KeyID]) {
+	clusterMap := replicatest.NewMap(t, groupCount)
+	var mutex sync.Mutex
+	job := NewJob(&Scanner[placement.KeyID]{
+		GetMap:      func() *placement.Map { return clusterMap },
+		GetPosition: func(key *placement.KeyID) Position { return GetPosition(*key) },
+		FetchPage: func(_ context.Context, _ *placement.Map, node placement.NodeID, span Span) ([]placement.KeyID, Position, error) {
+			return fetch(node, span)
+		},
+	}, new(bulk.Shard).ListRanges(), func(_ context.Context, window *Window[placement.KeyID]) ([]struct{}, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		windows = append(windows, window)
+		return nil, nil
+	})
+	progress, err := bulk.Run(t.Context(), job, bulk.Options{})
+	require.NoError(t, err)
+	require.Equal(t, 1.0, progress.Fraction)
+	return windows
 }
 
 func TestSlowNodesNeitherShortenWindowsNorMissKeys(t *testing.T) {
 	// With the real clock, maxPageDuration can end a page early.
 	synctest.Test(t, func(t *testing.T) {
-		const keyCount = 20_000
+		const keyCount = 3000
 		keys := keySet{}
 		keys.addKeys(rand.New(rand.NewPCG(4, 4)), positionsPerRange/2, 3*positionsPerRange, keyCount)
-		_, _, expectedWindowCount := scanWindows(keys, []int{1024, 1024, 1024, 1024, 1024})
-		received, failureCounts, windowCount := scanWindows(keys, []int{1, 32, 512, 1024, 2048})
-		require.Equal(t, expectedWindowCount, windowCount)
-		require.Positive(t, failureCounts[0], "a node with 1 key in each page must fail")
-		for index := 1; index < len(received); index++ {
-			require.Zero(t, failureCounts[index])
-			checkPages(t, received[index:index+1], keyCount, keyCount)
+		// Each group has the same slow members.
+		scanWithPageSizes := func(pageKeyCounts ...int) []*Window[placement.KeyID] {
+			pageKeyCounts = append(pageKeyCounts, slices.Repeat([]int{256}, placement.GroupSize)...)
+			return listWindows(t, 4, func(node placement.NodeID, span Span) (page []placement.KeyID, next Position, err error) {
+				span.End, next = min(span.End, max(span.Start, 3*positionsPerRange)), span.End
+				end, err := VisitPage(keys, span, func(key placement.KeyID) (Cost, error) {
+					page = append(page, key)
+					return Cost{ReadCount: MaxPageReadCount / pageKeyCounts[node.Member]}, nil
+				})
+				if end < span.End {
+					next = end
+				}
+				return page, next, err
+			})
+		}
+		windows := scanWithPageSizes(1, 8, 128, 512)
+		require.Len(t, windows, len(scanWithPageSizes()))
+		require.ErrorIs(t, windows[0].Errors[placement.NodeID{}], ErrSlowNode, "a node with 1 key in each page must fail")
+		for member := range placement.AllMembers.Remove(0).All() {
+			var received []placement.KeyID
+			for _, window := range windows {
+				received = append(received, window.Entries[placement.NodeID{Group: 3, Member: member}]...)
+			}
+			checkPages(t, [][]placement.KeyID{received}, keyCount, keyCount)
 		}
 	})
+}
+
+// listFailedMembers scans members whose 16 pages each take the given durations.
+func listFailedMembers(t *testing.T, pageDurations []time.Duration) (failed placement.MemberSet) {
+	for _, window := range listWindows(t, 4, func(node placement.NodeID, span Span) ([]placement.KeyID, Position, error) {
+		time.Sleep(pageDurations[node.Member])
+		return nil, min(span.Start+End/16, span.End), nil
+	}) {
+		for node, err := range window.Errors {
+			require.ErrorIs(t, err, ErrSlowNode)
+			failed = failed.Add(node.Member)
+		}
+	}
+	return failed
+}
+
+func TestScanDropsOnlyMembersFarSlowerThanSevenOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		durations := append(slices.Repeat([]time.Duration{time.Second}, 7), 0, 5*time.Second, 10*time.Second)
+		require.Equal(t, placement.MemberSet(0).Add(9), listFailedMembers(t, durations))
+		durations = append(make([]time.Duration, 6), slices.Repeat([]time.Duration{10 * time.Second}, 4)...)
+		require.Zero(t, listFailedMembers(t, durations))
+	})
+}
+
+func TestLastMemberOfAGroupCannotShortenWindows(t *testing.T) {
+	windows := listWindows(t, 12, func(node placement.NodeID, span Span) ([]placement.KeyID, Position, error) {
+		if node.Group != 5 {
+			return nil, span.End, nil
+		} else if node.Member == 0 {
+			return nil, span.Start + 1, nil
+		}
+		return nil, 0, errors.New("node is dead")
+	})
+	require.Len(t, windows, 3, "one window for each part")
+	require.Equal(t, []placement.GroupID{5}, windows[0].ListUnavailableGroups())
 }

@@ -20,7 +20,7 @@ func (r *runner) recordCycle(path string, value *register.Value) (isCyclic bool)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.cyclicSecrets != nil {
+	if known := r.cyclicSecrets[path]; r.cyclicSecrets != nil && value.Version >= known.Version {
 		r.cyclicSecrets[path] = *value
 	}
 	return true
@@ -31,7 +31,11 @@ func (r *runner) recordCycle(path string, value *register.Value) (isCyclic bool)
 func (r *runner) planCycleBreaks(ctx context.Context, requiresLostStripe bool) (moves []placement.PlannedMove, blockedPaths []string, err error) {
 	r.cyclicSecrets = map[string]register.Value{}
 	defer func() { r.cyclicSecrets = nil }()
-	if err := r.moveAllSecrets(ctx); err != nil {
+	postponable := waitOfRetainedVersion
+	if requiresLostStripe {
+		postponable = waitForOtherMoves // A blocked secret must not prevent the rebuild either.
+	}
+	if err := r.moveAllSecrets(ctx, postponable); err != nil {
 		return nil, nil, err
 	}
 	var hasMove [placement.RangeCount]bool

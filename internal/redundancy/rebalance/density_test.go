@@ -86,13 +86,12 @@ func TestLaterPassesScanOnlyPendingRanges(t *testing.T) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if rangeCounts = append(rangeCounts, rangeCount); rangeCount == placement.RangeCount {
-					reply.TransitCount, reply.TransitRanges = 1,
-						[]placement.RangeIndex{placement.RangeIndex(len(rangeCounts))}
+					reply.Transits = []Transit{{Position: keyscan.End / placement.RangeCount * keyscan.Position(len(rangeCounts))}}
 				}
 			}
 			return reply
 		})
-		require.NoError(t, r.moveSecrets(t.Context(), listAllRanges()))
+		require.NoError(t, r.moveSecrets(t.Context(), listAllRanges(), waitForOtherMoves))
 		require.Equal(t, []int{placement.RangeCount, 1, placement.RangeCount, 1}, rangeCounts)
 	})
 }

@@ -2,7 +2,6 @@ package rebalance
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -10,8 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -21,7 +20,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 	"github.com/wayward-custody/sharevault/internal/storage/replica/replicatest"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // fixedStatisticsStorage reports statistics instead of its own.
@@ -76,7 +74,7 @@ func TestNodeOutOfSpaceCountsAsAbsentInAScan(t *testing.T) {
 					*reply.(*ScanReply) = *answer
 					return nil
 				}
-				require.ErrorIs(t, r.moveSecrets(t.Context(), []placement.RangeIndex{0}), testCase.expectedError)
+				require.ErrorIs(t, r.moveSecrets(t.Context(), []placement.RangeIndex{0}, waitForOtherMoves), testCase.expectedError)
 			})
 		})
 	}
@@ -87,7 +85,8 @@ func TestNodeInItsReserveAnswersAScan(t *testing.T) {
 	_, records := openTransitRecords(t, store.Statistics{IsDiskFull: true})
 	reply, err := HandleScan(records, 0, &ScanRequest{Span: keyscan.SelectAll(), IsExhaustive: true})
 	require.NoError(t, err)
-	require.NotZero(t, reply.TransitCount)
+	require.NotEmpty(t, reply.Transits)
+	require.True(t, reply.IsDiskFull)
 }
 
 func TestStalledDrainNamesTheNodeWithItems(t *testing.T) {
@@ -111,49 +110,113 @@ func TestStalledDrainNamesTheNodeWithItems(t *testing.T) {
 	})
 }
 
-// Stripe 0 moves to group 5 in site 4. Group 4, in the same site, holds stripe 1 for a primary group that is full.
-func TestHandoffThatCannotReturnStallsABatch(t *testing.T) {
+// blockedMove is a runner with one secret, whose stripe 0 moves to group 5 in site 4. Group 4, in the same site,
+// holds stripe 1 of blocked, a version of that secret, for a primary group that is full.
+type blockedMove struct {
+	*runner
+	stateMutex sync.Mutex
+	state      register.State
+	blocked    *register.Value
+}
+
+func newBlockedMove(t *testing.T, isRetainedBlocked bool) *blockedMove {
 	const path = "path"
-	finishBatch := func(t *testing.T, isHandedOff bool) error {
-		clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 5),
-			[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}, {Site: 4}})
-		require.NoError(t, err)
-		clusterMap = clusterMap.CreateSuccessor()
-		key, holders := clusterMap.HashPath(path), [placement.StripeCount]placement.GroupID{0, 1, 2, 3}
-		clusterMap.Ranges[key.GetRange()] = holders
-		clusterMap.StartMove(key.GetRange(), 0, 5)
-		state := replicatest.CreateRecord(path, key, holders).Committed.State
-		if isHandedOff {
-			state.Locations[1] = register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true, HandoffGroup: 4, OtherSites: 1 << 4}
-		}
-		r := &runner{Session: &Session{current: clusterMap, maps: &mapsync.Exchanger{Map: placement.NewLiveMap(clusterMap)}}}
-		r.StallTimeout, r.limiter = time.Minute, rate.NewLimiter(rate.Inf, 0)
-		r.isReachable = func(placement.NodeID) bool { return true }
-		var mutex sync.Mutex
-		r.submit = func(_ context.Context, _ placement.NodeID, _ string, command register.Command) (*register.Value, error) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if command.Kind == register.CommandMove {
-				state.Locations[command.Stripe] = register.StripeLocation{PrimaryGroup: command.Target.PrimaryGroup}
-			}
-			return new(state.Value), nil
-		}
-		r.call = func(_ context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-			mutex.Lock()
-			defer mutex.Unlock()
-			span := request.(*ScanRequest).Span
-			answer := ScanReply{MapVersion: clusterMap.Version, InheritedVersion: clusterMap.Version, Next: span.End}
-			if step, _ := register.PlanMove(clusterMap, key, &state.Value); step != register.MoveNone && !span.IsEmpty() && node == (placement.NodeID{}) {
-				answer.Entries = []Entry{{Path: path, Value: state.Value}}
-			}
-			*reply.(*ScanReply) = answer
-			return nil
-		}
-		return r.finishMoves(t.Context())
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 5),
+		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}, {Site: 4}})
+	require.NoError(t, err)
+	clusterMap = clusterMap.CreateSuccessor()
+	key, holders := clusterMap.HashPath(path), [placement.StripeCount]placement.GroupID{0, 1, 2, 3}
+	clusterMap.Ranges[key.GetRange()] = holders
+	clusterMap.StartMove(key.GetRange(), 0, 5)
+	m := &blockedMove{state: replicatest.CreateRecord(path, key, holders).Committed.State, runner: &runner{
+		Session: &Session{current: clusterMap, maps: &mapsync.Exchanger{Map: placement.NewLiveMap(clusterMap)}},
+		Options: Options{StallTimeout: time.Minute}, throttle: bulk.NewThrottle(bulk.Limits{Concurrency: 1}),
+		isReachable: func(placement.NodeID) bool { return true },
+	}}
+	m.state.Retained = []register.RetainedVersion{{Value: m.state.Value}}
+	m.state.Version, m.state.WriteID[0] = m.state.Version+1, m.state.WriteID[0]+1
+	if m.blocked = &m.state.Value; isRetainedBlocked {
+		m.blocked = &m.state.Retained[0].Value
 	}
+	m.blocked.Locations[1] = register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true, HandoffGroup: 4, OtherSites: 1 << 4}
+	m.submit = func(_ context.Context, _ placement.NodeID, _ string, command register.Command) (*register.State, error) {
+		m.stateMutex.Lock()
+		defer m.stateMutex.Unlock()
+		if command.Kind == register.CommandMove {
+			moved := m.state.FindWrite(command.WriteID)
+			moved.Locations[command.Stripe] = register.StripeLocation{PrimaryGroup: command.Target.PrimaryGroup}
+		}
+		return new(m.state), nil
+	}
+	m.call = func(_ context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		m.stateMutex.Lock()
+		defer m.stateMutex.Unlock()
+		span := request.(*ScanRequest).Span
+		answer := ScanReply{MapVersion: clusterMap.Version, InheritedVersion: clusterMap.Version, Next: span.End}
+		for value := range m.state.AllWrites() {
+			if step, _ := register.PlanMove(clusterMap, key, value); step != register.MoveNone && node == (placement.NodeID{}) {
+				answer.Entries = append(answer.Entries, Entry{Path: path, Value: *value, IsRetained: value != &m.state.Value})
+			}
+		}
+		*reply.(*ScanReply) = answer
+		return nil
+	}
+	return m
+}
+
+func TestHandoffThatCannotReturnBlocksOnlyItsOwnSecret(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.NoError(t, finishBatch(t, false))
-		err := finishBatch(t, true)
-		knownbugtest.ExpectSymptom(t, "full-cluster-cannot-grow", errors.Is(err, ErrStalled), "the error is %v", err)
+		m := newBlockedMove(t, false)
+		require.NoError(t, m.finishMoves(t.Context()))
+		require.Equal(t, 1, m.report.PostponedKeyCount)
+		require.EqualValues(t, 5, m.state.Retained[0].Locations[0].PrimaryGroup)
+
+		_, err := m.moveRemainingSecrets(t.Context())
+		require.ErrorIs(t, err, ErrStalled, "the run must not succeed without the secret")
+		require.Equal(t, errAwaitsReturn.Error(), m.report.LastError)
+
+		m.blocked.Locations[1] = register.StripeLocation{PrimaryGroup: 1}
+		_, err = m.moveRemainingSecrets(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 5, m.state.Locations[0].PrimaryGroup)
+		require.Zero(t, m.report.PostponedKeyCount)
 	})
+}
+
+func TestBlockedRetainedVersionBlocksNoRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newBlockedMove(t, true)
+		require.NoError(t, m.finishMoves(t.Context()))
+		_, err := m.moveRemainingSecrets(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 5, m.state.Locations[0].PrimaryGroup)
+		require.Equal(t, 1, m.report.PostponedKeyCount)
+	})
+}
+
+func TestFailedBallotsAreNotPostponed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newBlockedMove(t, false)
+		m.submit = func(context.Context, placement.NodeID, string, register.Command) (*register.State, error) {
+			return nil, errBallotFailed
+		}
+		require.ErrorIs(t, m.finishMoves(t.Context()), ErrStalled)
+	})
+}
+
+func TestOnlyAFullDiskPostponesACopy(t *testing.T) {
+	for isDiskFull, expectedErr := range map[bool]error{true: nil, false: ErrStalled} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newBlockedMove(t, false)
+			m.call = func(_ context.Context, _ placement.NodeID, request protocol.Request, reply codec.Message) error {
+				span := request.(*ScanRequest).Span
+				*reply.(*ScanReply) = ScanReply{
+					MapVersion: m.current.Version, InheritedVersion: m.current.Version, Next: span.End,
+					Transits: []Transit{{Position: span.Start}}, IsDiskFull: isDiskFull,
+				}
+				return nil
+			}
+			require.ErrorIs(t, m.finishMoves(t.Context()), expectedErr)
+		})
+	}
 }

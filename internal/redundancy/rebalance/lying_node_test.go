@@ -30,7 +30,7 @@ func moveSecretsWithLiar(t *testing.T, falsifyReply func(*ScanRequest, *ScanRepl
 		}
 		return nil
 	}
-	return r.moveSecrets(t.Context(), listAllRanges())
+	return r.moveSecrets(t.Context(), listAllRanges(), waitForOtherMoves)
 }
 
 func TestLyingNodeCannotProlongAPassWithPacedPages(t *testing.T) {
@@ -46,7 +46,7 @@ func TestLyingNodeCannotProlongAPassWithPacedPages(t *testing.T) {
 
 func TestLyingNodeStallsAMoveWithAFalseTransit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		err := moveSecretsWithLiar(t, func(_ *ScanRequest, reply *ScanReply) { reply.TransitRanges = []placement.RangeIndex{0} })
+		err := moveSecretsWithLiar(t, func(_ *ScanRequest, reply *ScanReply) { reply.Transits = []Transit{{}} })
 		knownbugtest.ExpectSymptom(t, "k32-liar-stalls-and-exhausts", errors.Is(err, ErrStalled), "the error is %v", err)
 	})
 }

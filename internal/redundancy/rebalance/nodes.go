@@ -42,7 +42,7 @@ func (r *runner) callScan(ctx context.Context, node placement.NodeID, request *S
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("node %v: %w", node, err)
+		return nil, err
 	}
 	return reply, nil
 }
@@ -58,7 +58,7 @@ func (r *runner) describeGroups(ctx context.Context, groups []placement.GroupID)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
-			failures[node.Group] = err
+			failures[node.Group] = fmt.Errorf("node %v: %w", node, err)
 		} else {
 			replies[node] = reply
 			answerCounts[node.Group]++

@@ -47,11 +47,14 @@ type Report struct {
 	// RefreshedSecretCount counts the secrets that needed new items before they could move.
 	RefreshedSecretCount int64 `json:"refreshed_secrets"`
 	// PendingKeyCount counts the keys that the last scan found misplaced or in transit.
-	PendingKeyCount int                 `json:"pending_keys"`
-	RemovedGroups   []placement.GroupID `json:"removed_groups,omitempty"`
-	Rebuild         *rebuild.Report     `json:"rebuild,omitempty"`
-	LastError       string              `json:"last_error,omitempty"`
-	ElapsedSeconds  float64             `json:"elapsed_seconds"`
+	PendingKeyCount int `json:"pending_keys"`
+	// PostponedKeyCount counts the keys that the last phase of moves has left because they were blocked. At the
+	// end of a run that is done, only their replaced versions are.
+	PostponedKeyCount int                 `json:"postponed_keys,omitempty"`
+	RemovedGroups     []placement.GroupID `json:"removed_groups,omitempty"`
+	Rebuild           *rebuild.Report     `json:"rebuild,omitempty"`
+	LastError         string              `json:"last_error,omitempty"`
+	ElapsedSeconds    float64             `json:"elapsed_seconds"`
 }
 
 func describeGroups(clusterMap *placement.Map, plan []placement.PlannedMove) []GroupPlan {

@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -22,13 +21,11 @@ import (
 
 // Defaults of [Options].
 const (
-	DefaultBytesPerSecond  = 100_000_000
+	DefaultBytesPerSecond  = rebuild.DefaultBytesPerSecond
+	DefaultConcurrency     = 1024
 	DefaultBatchRangeCount = 128
 	DefaultStallTimeout    = 10 * time.Minute
 )
-
-// pollInterval is the least time between two scans.
-const pollInterval = 100 * time.Millisecond
 
 // ErrStalled reports a run that made no progress for [Options.StallTimeout].
 var ErrStalled = errors.New("rebalancing made no progress")
@@ -38,6 +35,10 @@ type Options struct {
 	Change
 	// BytesPerSecond bounds the items that moves copy, and the terms of a rebuild.
 	BytesPerSecond int64
+	// Concurrency bounds the secrets whose ballots are in progress. 0 selects [DefaultConcurrency].
+	Concurrency int
+	// MaxQueueingDelay is that of [bulk.Limits].
+	MaxQueueingDelay time.Duration
 	// BatchRangeCount bounds the key ranges that move at once. Those of lost groups all do.
 	BatchRangeCount int
 	StallTimeout    time.Duration
@@ -55,12 +56,14 @@ type runner struct {
 	call        rebuild.CallFunc
 	submit      submitFunc
 	isReachable func(placement.NodeID) bool
-	limiter     *rate.Limiter
+	throttle    *bulk.Throttle
 	startTime   time.Time
 	// progressCount grows with work that no remaining count shows.
 	progressCount atomic.Int64
 	// needsRebuild is true until the stripes of the removed groups are rebuilt. It is constant during a pass.
 	needsRebuild bool
+	// hasPostponedSecrets is true once the run has left blocked secrets for its last pass.
+	hasPostponedSecrets bool
 
 	mutex  sync.Mutex
 	report Report
@@ -74,6 +77,13 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 	if options.BytesPerSecond <= 0 || options.BatchRangeCount <= 0 || options.StallTimeout <= 0 {
 		return nil, fmt.Errorf("rebalancing has a budget of %d bytes per second, batches of %d key ranges and a stall timeout of %v, expected positive values",
 			options.BytesPerSecond, options.BatchRangeCount, options.StallTimeout)
+	}
+	limits := bulk.Limits{
+		Concurrency: cmp.Or(options.Concurrency, DefaultConcurrency), Rate: float64(options.BytesPerSecond),
+		Burst: refreshItemCount * sharing.MaxItemSize, MaxQueueingDelay: options.MaxQueueingDelay,
+	}
+	if err := limits.Validate(); err != nil {
+		return nil, err
 	}
 	next, err := s.CreateSuccessor()
 	if err == nil {
@@ -92,7 +102,9 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 	if err := r.checkRollbackRisk(ctx, next); err != nil {
 		return nil, err
 	}
-	r.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), refreshItemCount*sharing.MaxItemSize)
+	throttle, stopThrottle := bulk.StartThrottle(s.coordinator, limits)
+	defer stopThrottle()
+	r.throttle = throttle
 	if err := r.updatePlacement(ctx, next); err != nil {
 		return &r.report, err
 	}
@@ -240,7 +252,7 @@ func (r *runner) moveLateSecrets(ctx context.Context, batch []placement.PlannedM
 	if err := r.waitForEarlierWrites(ctx); err != nil {
 		return err
 	}
-	return r.moveSecrets(ctx, ranges)
+	return r.moveSecrets(ctx, ranges, waitForOtherMoves)
 }
 
 func listAllRanges() (ranges []placement.RangeIndex) {
@@ -288,7 +300,7 @@ func (r *runner) finishMoves(ctx context.Context) error {
 	if err := waitForVotes(); err != nil {
 		return err
 	}
-	if err := r.moveSecrets(ctx, ranges); err != nil {
+	if err := r.moveSecrets(ctx, ranges, waitForOtherMoves); err != nil {
 		return err
 	}
 	// Members that restarted meanwhile must inherit again while the previous groups are known.
@@ -298,7 +310,10 @@ func (r *runner) finishMoves(ctx context.Context) error {
 func (r *runner) rebuildLostStripes(ctx context.Context) error {
 	r.setPhase(PhaseRebuilding)
 	setReport := func(rebuilt *rebuild.Report) { r.updateReport(func(report *Report) { report.Rebuild = rebuilt }) }
-	rebuilt, err := rebuild.Run(ctx, r.settings, rebuild.Options{BytesPerSecond: r.BytesPerSecond, StallTimeout: r.StallTimeout, OnProgress: setReport})
+	rebuilt, err := rebuild.Run(ctx, r.settings, rebuild.Options{
+		BytesPerSecond: r.BytesPerSecond, MaxQueueingDelay: r.MaxQueueingDelay, StallTimeout: r.StallTimeout,
+		OnProgress: setReport,
+	})
 	if err == nil && !rebuilt.IsWhole {
 		return fmt.Errorf("%w for %v: the rebuild left stripes incomplete: %v", ErrStalled, r.StallTimeout, rebuilt.IncompleteStripeCounts)
 	}
@@ -325,7 +340,7 @@ func (r *runner) removeDrainedGroups(ctx context.Context) error {
 		}
 		absent := slices.DeleteFunc(listMembers(groups), func(node placement.NodeID) bool { return replies[node] != nil })
 		if remainingCount > 0 {
-			if err := r.moveSecrets(ctx, listAllRanges()); err != nil {
+			if err := r.moveSecrets(ctx, listAllRanges(), waitOfRetainedVersion); err != nil {
 				return 0, err
 			}
 			r.setPhase(PhaseErasing)
@@ -353,23 +368,21 @@ func (r *runner) removeDrainedGroups(ctx context.Context) error {
 // repeatUntilDone calls attempt until nothing remains. Progress is a new lowest count, or a
 // higher progressCount: a scan of many keys can find more of them than the one before, and move them all.
 func (r *runner) repeatUntilDone(ctx context.Context, attempt func() (remainingCount int, err error)) error {
-	progressTime, lowestCount := time.Now(), -1
-	for {
-		startTime, progressCount := time.Now(), r.progressCount.Load()
+	lowestCount := -1
+	err := bulk.RepeatPasses(ctx, r.StallTimeout, func() (result bulk.PassResult, err error) {
+		progressCount := r.progressCount.Load()
 		remainingCount, err := attempt()
-		switch {
-		case ctx.Err() != nil:
-			return context.Cause(ctx)
-		case r.maps.Map.Get() != r.current:
-			return ErrConcurrentChange
-		case err != nil || remainingCount == 0:
-			return err
-		case lowestCount < 0 || remainingCount < lowestCount || r.progressCount.Load() > progressCount:
-			progressTime, lowestCount = time.Now(), remainingCount
-		case time.Since(progressTime) > r.StallTimeout:
-			return fmt.Errorf("%w for %v in the phase %s", ErrStalled, r.StallTimeout, r.report.Phase)
+		if r.maps.Map.Get() != r.current {
+			return result, ErrConcurrentChange
 		}
-		// Scans take at most half of the time, up to a limit that keeps a long attempt from doubling.
-		_ = timing.SleepFor(ctx, min(max(pollInterval, time.Since(startTime)), 10*pollInterval))
+		if lowestCount < 0 || remainingCount < lowestCount || r.progressCount.Load() > progressCount {
+			result.HasProgressed, lowestCount = true, remainingCount
+		}
+		result.IsDone = remainingCount == 0
+		return result, err
+	})
+	if errors.Is(err, bulk.ErrStalled) {
+		return fmt.Errorf("%w for %v in the phase %s", ErrStalled, r.StallTimeout, r.report.Phase)
 	}
+	return err
 }

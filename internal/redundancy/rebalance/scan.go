@@ -33,12 +33,14 @@ func (m *ScanRequest) Code(c *codec.Codec) {
 	c.Bool(&m.ListsTransits)
 }
 
-// Entry is a key that needs a ballot.
+// Entry is a write that needs a ballot.
 type Entry struct {
 	Path  string
 	Value register.Value
 	// ItemSize is 0 if the node has no item of the value.
 	ItemSize uint32
+	// IsRetained is true if a later version has replaced Value.
+	IsRetained bool
 }
 
 // Code implements [codec.Message].
@@ -46,6 +48,20 @@ func (e *Entry) Code(c *codec.Codec) {
 	access.CodePath(c, &e.Path)
 	e.Value.Code(c)
 	codec.Uint(c, &e.ItemSize)
+	c.Bool(&e.IsRetained)
+}
+
+// Transit is a key with a stripe that its holder has yet to copy.
+type Transit struct {
+	Position keyscan.Position
+	// IsRetained is true if that applies only to replaced versions.
+	IsRetained bool
+}
+
+// Code implements [codec.Message].
+func (t *Transit) Code(c *codec.Codec) {
+	t.Position.Code(c)
+	c.Bool(&t.IsRetained)
 }
 
 // ScanReply is one page of a scan.
@@ -59,10 +75,9 @@ type ScanReply struct {
 	// writes may still commit. It is 0 unless the request's Span is empty.
 	EarlierItemCount uint64
 	Entries          []Entry
-	// TransitCount counts the keys with a stripe that its holder has yet to copy.
-	TransitCount uint32
-	// TransitRanges holds the key ranges of those keys.
-	TransitRanges []placement.RangeIndex
+	Transits         []Transit
+	// IsDiskFull is true if the node refuses new items.
+	IsDiskFull bool
 	// Next is the position at which the page ended.
 	Next keyscan.Position
 }
@@ -75,10 +90,13 @@ func (m *ScanReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ItemCount)
 	codec.Uint(c, &m.EarlierItemCount)
 	codec.List(c, &m.Entries, (*Entry).Code)
-	codec.Uint(c, &m.TransitCount)
-	keyscan.CodeRanges(c, &m.TransitRanges)
+	codec.List(c, &m.Transits, (*Transit).Code)
+	c.Bool(&m.IsDiskFull)
 	m.Next.Code(c)
 }
+
+// transitSize bounds the encoding of a [Transit].
+const transitSize = 10
 
 var (
 	errNotReady   = errors.New("node is catching up")
@@ -92,12 +110,13 @@ func HandleScan(records *replica.Replica, itemCount int, request *ScanRequest) (
 		return nil, errNotReady
 	}
 	// Such a node would report a finished move in every pass. Without its answer, it counts toward no quorum.
-	if !request.Span.IsEmpty() && records.Storage.GetStatistics().IsOutOfSpace {
+	disk := records.Storage.GetStatistics()
+	if !request.Span.IsEmpty() && disk.IsOutOfSpace {
 		return nil, errOutOfSpace
 	}
 	s := scanner{records: records, clusterMap: records.Map.Get(), request: request}
 	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), ItemCount: uint64(itemCount)}
-	if request.Span.IsEmpty() {
+	if s.reply.IsDiskFull = disk.IsDiskFull; request.Span.IsEmpty() {
 		s.reply.EarlierItemCount = uint64(records.CountEarlierItems(s.clusterMap.Version))
 	}
 	var err error
@@ -117,32 +136,45 @@ func (s *scanner) scanKey(key placement.KeyID) (keyscan.Cost, error) {
 		return keyscan.Cost{}, nil
 	}
 	record, err := s.records.GetRecord(key)
-	for _, value := range []*register.Value{&record.GetLatest().State.Value, &record.Committed.State.Value} {
-		// A group that has left the range keeps records that nobody updates.
-		if !value.HasSecret() || !s.clusterMap.KeepsRange(s.records.Self.Group, key.GetRange()) && !value.Locations.NamesGroup(s.records.Self.Group) {
-			continue
-		}
-		step, command := register.PlanMove(s.clusterMap, key, value)
-		stripe, isInTransit := int(command.Stripe), false
-		if step == register.MoveNone {
-			if stripe = s.findTransit(key, value); stripe < 0 {
+	cost, hasTransit := keyscan.Cost{ReadCount: 1}, false
+	var foundVersions []uint64
+	for _, state := range []*register.State{&record.GetLatest().State, &record.Committed.State} {
+		for value := range state.AllWrites() {
+			if slices.Contains(foundVersions, value.Version) {
 				continue
 			}
-			isInTransit = true
+			stripe, isInTransit := s.findMisplacedStripe(key, value)
+			if stripe < 0 {
+				continue
+			}
+			foundVersions = append(foundVersions, value.Version)
+			if !s.request.IsExhaustive && s.getReporter(key, value, stripe) != s.records.Self.Group {
+				continue
+			}
+			isRetained := value.Version != state.Version
+			if isInTransit && (!hasTransit || !isRetained) {
+				s.reply.Transits = append(s.reply.Transits, Transit{keyscan.GetPosition(key), isRetained})
+				cost.ByteCount, hasTransit = cost.ByteCount+transitSize, true
+			}
+			if !isInTransit || s.request.ListsTransits {
+				cost.ReadCount++
+				cost.ByteCount += s.addEntry(key, Entry{Path: record.Path, Value: *value, IsRetained: isRetained})
+			}
 		}
-		if !s.request.IsExhaustive && s.getReporter(key, value, stripe) != s.records.Self.Group {
-			break
-		}
-		if isInTransit {
-			s.reply.TransitCount++
-			s.reply.TransitRanges = slices.Compact(append(s.reply.TransitRanges, key.GetRange()))
-		}
-		if !isInTransit || s.request.ListsTransits {
-			return keyscan.Cost{ReadCount: 2, ByteCount: s.addEntry(key, record.Path, value)}, err
-		}
-		break
 	}
-	return keyscan.Cost{ReadCount: 1}, err
+	return cost, err
+}
+
+// findMisplacedStripe returns a stripe of value that needs a move or is in transit, or -1.
+func (s *scanner) findMisplacedStripe(key placement.KeyID, value *register.Value) (stripe int, isInTransit bool) {
+	// A group that has left the range keeps records that nobody updates.
+	if group := s.records.Self.Group; !s.clusterMap.KeepsRange(group, key.GetRange()) && !value.Locations.NamesGroup(group) {
+		return -1, false
+	}
+	if step, command := register.PlanMove(s.clusterMap, key, value); step != register.MoveNone {
+		return int(command.Stripe), false
+	}
+	return s.findTransit(key, value), true
 }
 
 // findTransit returns a stripe that a source of a move or a draining group has yet to copy, or -1.
@@ -165,9 +197,9 @@ func (s *scanner) getReporter(key placement.KeyID, value *register.Value, stripe
 	return s.clusterMap.GetPrimaries(key)[(stripe+1)%placement.StripeCount]
 }
 
-func (s *scanner) addEntry(key placement.KeyID, path string, value *register.Value) (byteCount int) {
-	entry := Entry{Path: path, Value: *value}
-	if item, isPresent := s.records.GetItem(key, value.WriteID); isPresent {
+func (s *scanner) addEntry(key placement.KeyID, entry Entry) (byteCount int) {
+	entry.Value.CustomMetadata = ""
+	if item, isPresent := s.records.GetItem(key, entry.Value.WriteID); isPresent {
 		entry.ItemSize = uint32(len(item.Data))
 		clear(item.Data)
 	}

@@ -1,16 +1,23 @@
 package rebuild
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
+
+// maxBatchBytes bounds the terms of an order with several tasks. One helper sends
+// one target at most an eighth of them, which fits in a reply.
+const maxBatchBytes = 16 << 20
 
 // batch holds the tasks of one order.
 type batch struct {
@@ -18,6 +25,42 @@ type batch struct {
 	byteCount int
 	// soleSurvivorTasks holds the indexes of the tasks of order whose digests only one member reports.
 	soleSurvivorTasks []int
+}
+
+// createBatches divides tasks into orders, those of latest versions first. An order holds at most one second
+// of the budget. Neighbouring keys have the same groups, so an order of them has few participants.
+func (r *rebuilder) createBatches(tasks []*plannedTask) (batches []batch) {
+	slices.SortFunc(tasks, func(a, b *plannedTask) int {
+		return cmp.Or(cmp.Compare(min(a.depth, 1), min(b.depth, 1)), cmp.Compare(a.group, b.group), bytes.Compare(a.Key[:], b.Key[:]))
+	})
+	var b *batch
+	for _, task := range tasks {
+		if b == nil || b.order.TargetGroup != task.group || len(b.order.Tasks) == maxTaskCount ||
+			b.byteCount+task.byteCount > r.getMaxBatchBytes() {
+			batches = append(batches, batch{order: Order{TargetGroup: task.group, AllowsUnverified: r.AllowsUnverified}})
+			b = &batches[len(batches)-1]
+		}
+		if task.hasSoleSurvivor {
+			b.soleSurvivorTasks = append(b.soleSurvivorTasks, len(b.order.Tasks))
+		}
+		b.order.Tasks, b.byteCount = append(b.order.Tasks, task.Task), b.byteCount+task.byteCount
+	}
+	return batches
+}
+
+// runJob executes the orders that job lists. Its report holds every failure.
+func (r *rebuilder) runJob(ctx context.Context, job *bulk.Job[batch], onProgress func(*bulk.Progress)) {
+	job.GetCost = func(b *batch) int { return b.byteCount }
+	job.ProcessItem = func(ctx context.Context, b *batch) (bulk.Outcome, error) {
+		r.runBatch(ctx, b)
+		return "", nil
+	}
+	_, _ = bulk.Run(ctx, job, bulk.Options{Throttle: r.throttle, OnProgress: onProgress}) // It fails only with ctx.
+}
+
+// runTasks executes tasks within the budget.
+func (r *rebuilder) runTasks(ctx context.Context, tasks []*plannedTask) {
+	r.runJob(ctx, bulk.NewListJob(r.createBatches(tasks)), nil)
 }
 
 func (b *batch) getHome(task *Task, slot sharing.Slot) placement.NodeID {

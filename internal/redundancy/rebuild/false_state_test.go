@@ -98,8 +98,12 @@ func TestFalseHolderIsNoHelper(t *testing.T) {
 			return nil
 		}
 		r := c.newRunner(Options{BytesPerSecond: DefaultBytesPerSecond, AllowsUnverified: true})
-		p := r.startPass()
-		lists := p.listWindow(t.Context(), keyscan.NewWindows(keyscan.SelectRanges([]placement.RangeIndex{w.Key.GetRange()})))
+		lists := map[placement.NodeID]*Inventory{}
+		for node := range c.clusterMap.AllNodes() {
+			entries, _, err := r.fetchPage(t.Context(), nil, node, keyscan.SelectRanges([]placement.RangeIndex{w.Key.GetRange()}))
+			require.NoError(t, err)
+			lists[node] = &Inventory{Entries: entries}
+		}
 		require.Len(t, groupEntries(lists), 1)
 		for _, task := range r.planPage(t.Context(), lists) {
 			require.NotContains(t, task.Sources, Source{Node: liar, Stripe: 1, Slot: 2}, name)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -27,8 +28,10 @@ const secretSize = 200
 
 // memoryReplica is a [Replica] without a disk and without local repair.
 type memoryReplica struct {
-	mutex      sync.Mutex
-	records    map[placement.KeyID]register.Record
+	mutex   sync.Mutex
+	records map[placement.KeyID]register.Record
+	// bucketKeys holds each key that records has ever had.
+	bucketKeys map[replica.Bucket][]placement.KeyID
 	items      map[sharing.WriteID]register.Item
 	spareSlots register.SpareSlots
 	// undecidedStoreTime, unless it is zero, is when an undecided item of every key was stored.
@@ -40,8 +43,8 @@ func (*memoryReplica) IsReady() bool { return true }
 func (r *memoryReplica) ListKeys(bucket replica.Bucket) (keys []placement.KeyID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for key := range r.records {
-		if binary.BigEndian.Uint16(key[:]) == uint16(bucket) {
+	for _, key := range r.bucketKeys[bucket] {
+		if _, isPresent := r.records[key]; isPresent {
 			keys = append(keys, key)
 		}
 	}
@@ -93,7 +96,7 @@ type exchange struct {
 
 // memoryCluster connects 50 services by function calls.
 type memoryCluster struct {
-	t          *testing.T
+	t          testing.TB
 	clusterMap *placement.Map
 	authority  *identity.Authority
 	operator   *identity.Credentials
@@ -106,7 +109,7 @@ type memoryCluster struct {
 	writes    map[placement.KeyID]*write
 }
 
-func newMemoryCluster(t *testing.T) *memoryCluster {
+func newMemoryCluster(t testing.TB) *memoryCluster {
 	c := &memoryCluster{t: t, services: map[placement.NodeID]*Service{}, replicas: map[placement.NodeID]*memoryReplica{}}
 	c.writes = map[placement.KeyID]*write{}
 	var sites []placement.Site
@@ -124,7 +127,10 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 	for node := range c.clusterMap.AllNodes() {
 		credentials, err := authority.Issue(identity.Peer{Role: identity.RoleNode, Node: node, Incarnation: 1})
 		require.NoError(t, err)
-		c.replicas[node] = &memoryReplica{records: map[placement.KeyID]register.Record{}, items: map[sharing.WriteID]register.Item{}}
+		c.replicas[node] = &memoryReplica{
+			records: map[placement.KeyID]register.Record{}, items: map[sharing.WriteID]register.Item{},
+			bucketKeys: map[replica.Bucket][]placement.KeyID{},
+		}
 		c.services[node] = NewService(ServiceOptions{
 			Map: placement.NewLiveMap(c.clusterMap), Credentials: credentials, Replica: c.replicas[node], Call: c.createCaller(credentials.GetPeer()),
 			Sync: func(context.Context) error { return nil }, IsActive: func() bool { return true },
@@ -187,9 +193,17 @@ func (c *memoryCluster) writeSecret(path string, version uint64) *write {
 }
 
 func (c *memoryCluster) commitValue(key placement.KeyID, value register.Value) {
+	c.commitState(key, register.State{Value: value})
+}
+
+func (c *memoryCluster) commitState(key placement.KeyID, state register.State) {
+	bucket := replica.Bucket(binary.BigEndian.Uint16(key[:]))
 	for _, r := range c.replicas {
 		r.mutex.Lock()
-		r.records[key] = register.Record{Committed: register.Proposal{Ballot: register.Ballot{Time: r.records[key].Committed.Ballot.Time + 1}, State: register.State{Value: value}}}
+		if !slices.Contains(r.bucketKeys[bucket], key) {
+			r.bucketKeys[bucket] = append(r.bucketKeys[bucket], key)
+		}
+		r.records[key] = register.Record{Committed: register.Proposal{Ballot: register.Ballot{Time: r.records[key].Committed.Ballot.Time + 1}, State: state}}
 		r.mutex.Unlock()
 	}
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/redundancy/keyscan"
 )
 
-// ListRequest asks a node for a page with an [Entry] of each key of a span.
+// ListRequest asks a node for a page with an [Entry] of each key of a span, and of each
+// replaced version that has items.
 type ListRequest struct {
 	keyscan.Span
 	// MinUndecidedMicroseconds is the age from which an undecided item is reported. The node's
@@ -26,7 +27,8 @@ func (m *ListRequest) Code(c *codec.Codec) {
 // GetType implements [protocol.Request].
 func (*ListRequest) GetType() protocol.Type { return protocol.TypeRebuildList }
 
-// DescribeRequest asks a node for an [Entry] with details of each of Writes.
+// DescribeRequest asks a node for an [Entry] with details of each of Writes. It has the latest version if
+// the node lacks the write. For a zero write ID, the node lists the versions of the key without details.
 type DescribeRequest struct{ Writes []sharing.WriteName }
 
 // GetType implements [protocol.Request].
@@ -35,7 +37,7 @@ func (*DescribeRequest) GetType() protocol.Type { return protocol.TypeRebuildDes
 // Code implements [codec.Message].
 func (m *DescribeRequest) Code(c *codec.Codec) { codec.List(c, &m.Writes, (*sharing.WriteName).Code) }
 
-// Entry is one node's committed value of a key, and the slot that it stores: of
+// Entry is one node's committed value of a version of a key, and the slot that it stores: of
 // that value in a list, and of the named write in a description.
 type Entry struct {
 	Key    placement.KeyID

@@ -125,7 +125,7 @@ func TestGroupThatMissedOneWindowIsScannedAgain(t *testing.T) {
 	r := c.newRunner(defaultOptions)
 	r.runPass(t.Context())
 	require.Equal(t, []placement.GroupID{2}, r.report.UnavailableGroups)
-	require.Contains(t, r.startPass().scannedRanges, placement.RangeIndex(0))
+	require.Contains(t, r.startPass(), placement.RangeIndex(0))
 }
 
 func TestPassUsesTheLatestMap(t *testing.T) {

@@ -1,8 +1,11 @@
 package rebuild
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -28,6 +31,10 @@ const (
 	ReasonMismatch        Reason = "wrong_contribution"
 	ReasonInterrupted     Reason = "interrupted"
 
+	ReasonPostponed Reason = "awaiting_latest_versions"
+	// reasonLost applies to a replaced version with fewer than 8 independent items left. It is reported apart.
+	reasonLost Reason = "lost"
+
 	// Only a worker has these reasons.
 	ReasonHolderAbsent  Reason = "awaiting_holder"
 	ReasonNeedsOperator Reason = "awaiting_operator"
@@ -37,43 +44,77 @@ const (
 // whose group the map does not name.
 const minWitnessCount = 3
 
-// keyView is what the nodes reported about one key.
+// keyView is what the nodes reported about one version of a key.
 type keyView struct {
 	key     placement.KeyID
 	entries map[placement.NodeID]*Entry
 	// latest is the entry with the highest ballot that two members of a group agree on.
 	latest *Entry
+	// depth counts the later versions of the key that two members of a group reported.
+	depth int
+	// isStale is true if one of those has a higher ballot, so that this version is probably gone.
+	isStale bool
 }
 
-// groupEntries returns a view of each key whose value two members of a group reported. One node
-// could otherwise hide a key, or the loss of its stripe.
+// groupEntries returns a view of each key of inventories, which describe one write of each.
 func groupEntries(inventories map[placement.NodeID]*Inventory) map[placement.KeyID]*keyView {
-	type claim struct {
-		key    placement.KeyID
-		ballot register.Ballot
-		value  register.Value
+	return groupEntriesBy(inventories, func(entry *Entry) placement.KeyID { return entry.Key })
+}
+
+// groupVersions returns a view of each version that inventories list, by key and from the latest.
+func groupVersions(inventories map[placement.NodeID]*Inventory) []*keyView {
+	byVersion := groupEntriesBy(inventories, func(entry *Entry) secretVersion {
+		return secretVersion{entry.Key, entry.Value.Version}
+	})
+	views := slices.SortedFunc(maps.Values(byVersion), func(a, b *keyView) int {
+		return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(b.latest.Value.Version, a.latest.Value.Version))
+	})
+	for index := 1; index < len(views); index++ {
+		if view, previous := views[index], views[index-1]; view.key == previous.key {
+			view.depth = previous.depth + 1
+			view.isStale = views[index-view.depth].latest.Ballot.IsAbove(view.latest.Ballot)
+		}
 	}
-	views, witnesses := map[placement.KeyID]*keyView{}, register.Witnesses[claim]{}
+	return views
+}
+
+// groupEntriesBy returns a view of each name whose value two members of a group reported. One node
+// could otherwise hide a key, or the loss of its stripe.
+func groupEntriesBy[Name comparable](
+	inventories map[placement.NodeID]*Inventory, getName func(*Entry) Name,
+) map[Name]*keyView {
+	views := map[Name]*keyView{}
 	for node, inventory := range inventories {
 		for index := range inventory.Entries {
 			entry := &inventory.Entries[index]
-			view := views[entry.Key]
+			view := views[getName(entry)]
 			if view == nil {
-				view = &keyView{key: entry.Key, entries: map[placement.NodeID]*Entry{}}
-				views[entry.Key] = view
+				view = &keyView{key: entry.Key, entries: make(map[placement.NodeID]*Entry, 4*placement.GroupSize)}
+				views[getName(entry)] = view
 			}
-			if view.entries[node] != nil || entry.Slots.Count() > 1 {
-				continue
-			}
-			view.entries[node] = entry
-			isWitnessed := witnesses.AddClaim(node, claim{entry.Key, entry.Ballot, entry.Value})
-			if isWitnessed && (view.latest == nil || entry.Ballot.IsAbove(view.latest.Ballot)) {
-				view.latest = entry
+			if view.entries[node] == nil && entry.Slots.Count() <= 1 {
+				view.addEntry(node, entry)
 			}
 		}
 	}
-	maps.DeleteFunc(views, func(_ placement.KeyID, view *keyView) bool { return view.latest == nil })
+	maps.DeleteFunc(views, func(_ Name, view *keyView) bool { return view.latest == nil })
 	return views
+}
+
+func (v *keyView) addEntry(node placement.NodeID, entry *Entry) {
+	if v.latest == nil || entry.Ballot.IsAbove(v.latest.Ballot) {
+		claimCount := 1
+		for member := range placement.AllMembers.All() {
+			other := v.entries[placement.NodeID{Group: node.Group, Member: member}]
+			if other != nil && other.Ballot == entry.Ballot && other.Value == entry.Value {
+				claimCount++
+			}
+		}
+		if claimCount >= register.WitnessCount {
+			v.latest = entry
+		}
+	}
+	v.entries[node] = entry
 }
 
 func (v *keyView) getWriteName() sharing.WriteName {
@@ -193,6 +234,26 @@ func (s *stripeView) findDigests() (digests *sharing.StripeDigests) {
 // isKnownLost reports whether stripe stays undecodable even if each member that did not
 // answer returns with every item that it may hold.
 func (s *stripeView) isKnownLost(stripe uint8) bool {
+	return !sharing.IsDecodable(int(stripe), s.getPossibleSlots())
+}
+
+// isKnownLost reports whether the write has fewer than 8 independent items, even if each absent member returns.
+func (v *keyView) isKnownLost() bool {
+	var basis sharing.Basis
+	rank := 0
+	for stripe, location := range v.latest.Value.Locations {
+		slots := v.getStripe(location.GetHolder()).getPossibleSlots() | v.getStripe(location.PrimaryGroup).stored
+		for slot := range slots.All() {
+			if basis.AddItem(stripe, slot) {
+				rank++
+			}
+		}
+	}
+	return rank < placement.ShareThreshold
+}
+
+// getPossibleSlots returns the stored slots, and those that the members which did not answer may hold.
+func (s *stripeView) getPossibleSlots() sharing.SlotSet {
 	slots := s.stored
 	for position, entry := range s.entries {
 		switch {
@@ -207,7 +268,7 @@ func (s *stripeView) isKnownLost(stripe uint8) bool {
 			}
 		}
 	}
-	return !sharing.IsDecodable(int(stripe), slots)
+	return slots
 }
 
 // workerScope selects the stripes that are rebuilt without an operator.
@@ -226,6 +287,8 @@ type plannedTask struct {
 	// hasSoleSurvivor is true if only one member, or a handoff group, reports the digests. No target
 	// may then store its item unless all have verified theirs.
 	hasSoleSurvivor bool
+	// depth is that of [keyView].
+	depth int
 }
 
 // planner turns the descriptions of one key into tasks.

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 )
 
 // Before each pass, one of the stripes that await local repair becomes whole.
 func TestOnlyRestoredItemsPostponeTheStallTimeout(t *testing.T) {
-	const secretCount, stallTimeout = 12, 4 * passInterval
+	const secretCount, stallTimeout = 12, 4 * bulk.MinPassInterval
 	for name, isOverwritten := range map[string]bool{"client writes": true, "local repair": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

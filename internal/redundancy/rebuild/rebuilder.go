@@ -8,8 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -29,7 +28,7 @@ type rebuilder struct {
 	Map         *placement.Map
 	Credentials *identity.Credentials
 	call        CallFunc
-	limiter     *rate.Limiter
+	throttle    *bulk.Throttle
 	// scope is nil for an operator, who rebuilds every stripe.
 	scope     *workerScope
 	startTime time.Time
@@ -39,10 +38,10 @@ type rebuilder struct {
 }
 
 func newRebuilder(
-	options Options, clusterMap *placement.Map, credentials *identity.Credentials, call CallFunc, limiter *rate.Limiter,
+	options Options, clusterMap *placement.Map, credentials *identity.Credentials, call CallFunc, throttle *bulk.Throttle,
 ) *rebuilder {
 	return &rebuilder{
-		Options: options, Map: clusterMap, Credentials: credentials, call: call, limiter: limiter, startTime: time.Now(),
+		Options: options, Map: clusterMap, Credentials: credentials, call: call, throttle: throttle, startTime: time.Now(),
 		report: Report{Pass: Pass{IncompleteStripeCounts: map[Reason]int{}}},
 	}
 }
@@ -76,7 +75,7 @@ func (r *rebuilder) recordFailures(failures map[placement.NodeID]error) {
 	}
 }
 
-// describeKeys asks those of nodes that are in a key's holder and primary groups about its latest write.
+// describeKeys asks those of nodes that are in a key's holder and primary groups about the write of each view.
 func (r *rebuilder) describeKeys(
 	ctx context.Context, nodes []placement.NodeID, suspects []*keyView,
 ) map[placement.KeyID]*keyView {
@@ -104,22 +103,36 @@ func (r *rebuilder) describeKeys(
 	return groupEntries(descriptions)
 }
 
-// planKeys returns the tasks for the writes of suspects, by the descriptions of nodes, and the keys
-// with an incomplete stripe. It ends the handoffs that need no more than that.
+// planKeys returns the tasks for the writes of suspects, by the descriptions of nodes, the keys with an incomplete
+// stripe, and the key of each replaced version that is lost. It ends the handoffs that need no more than that.
 func (r *rebuilder) planKeys(
 	ctx context.Context, nodes []placement.NodeID, suspects []*keyView,
-) (tasks []*plannedTask, incompleteKeys []placement.KeyID) {
-	for chunk := range slices.Chunk(suspects, maxDescribeCount) {
+) (tasks []*plannedTask, incompleteKeys, lostKeys []placement.KeyID) {
+	// A description has one write of each key.
+	byDepth := map[int][]*keyView{}
+	for _, view := range suspects {
+		byDepth[view.depth] = append(byDepth[view.depth], view)
+	}
+	var chunks [][]*keyView
+	for _, views := range byDepth {
+		chunks = slices.AppendSeq(chunks, slices.Chunk(views, maxDescribeCount))
+	}
+	for _, chunk := range chunks {
 		views, reasonCounts := r.describeKeys(ctx, nodes, chunk), map[Reason]int{}
 		var endings []func()
 		for _, listed := range chunk {
 			view := views[listed.key]
 			for stripe, plan := range r.planKey(listed, view) {
+				if plan.reason == reasonLost {
+					lostKeys = append(lostKeys, listed.key)
+					break
+				}
 				if plan.reason != "" {
 					reasonCounts[plan.reason]++
 					incompleteKeys = append(incompleteKeys, listed.key)
 				}
 				if plan.task != nil {
+					plan.task.depth = listed.depth
 					tasks = append(tasks, plan.task)
 				}
 				if plan.endsHandoff {
@@ -134,7 +147,7 @@ func (r *rebuilder) planKeys(
 			}
 		})
 	}
-	return tasks, incompleteKeys
+	return tasks, incompleteKeys, lostKeys
 }
 
 // planKey plans each stripe of the write in listed. described is nil if too few members answered.
@@ -146,7 +159,10 @@ func (r *rebuilder) planKey(listed, described *keyView) (plans [placement.Stripe
 		switch {
 		case described == nil:
 			plans[stripe].reason = ReasonGroupDown
-		case listed.isCurrent(described.latest): // A later write committed only after its 28 items were durable.
+		case !listed.isCurrent(described.latest): // A later write committed only after its 28 items were durable.
+		case listed.depth > 0 && described.isKnownLost():
+			plans[stripe].reason = reasonLost
+		default:
 			p := planner{keyView: described, clusterMap: r.Map, allowsUnverified: r.AllowsUnverified, scope: r.scope}
 			plans[stripe] = p.planStripe(stripe)
 		}

@@ -1,6 +1,10 @@
 package rebuild
 
-import "github.com/wayward-custody/sharevault/internal/core/placement"
+import (
+	"time"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+)
 
 // Report is the state of a run.
 type Report struct {
@@ -23,9 +27,13 @@ type Report struct {
 
 // Pass describes the latest scan of each key range.
 type Pass struct {
-	// ScannedFraction is the part of the key space that the pass has covered.
+	// ScannedFraction is the part of the key space whose orders the pass has finished.
 	ScannedFraction float64 `json:"scanned_fraction"`
-	StripeCount     int     `json:"stripes"`
+	// RemainingTime estimates the rest of the pass, or is 0.
+	RemainingTime time.Duration `json:"-"`
+	StripeCount   int           `json:"stripes"`
+	// LostVersionCount counts the replaced versions that have too few items left. The other counts omit them.
+	LostVersionCount int `json:"lost_old_versions,omitempty"`
 	// IncompleteStripeCounts counts the stripes that were not whole when scanned.
 	IncompleteStripeCounts map[Reason]int `json:"incomplete_stripes"`
 	// UnavailableGroups holds the groups in which fewer than 7 members answered for some keys.

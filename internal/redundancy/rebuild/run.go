@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -18,18 +19,25 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecond is the default budget for terms.
-	DefaultBytesPerSecond = 100_000_000
+	// DefaultBytesPerSecond is the default budget for terms. It restores a site of 13 million stripes in under an hour.
+	DefaultBytesPerSecond = 1_200_000_000
+	// DefaultConcurrency is the default number of orders in progress.
+	DefaultConcurrency = 128
+	// maxOrdersPerGroup keeps the calls of all targets within the task limit of a helper in a small cluster.
+	maxOrdersPerGroup = 6
 	// DefaultStallTimeout is the default of [Options.StallTimeout].
 	DefaultStallTimeout = time.Minute
-
-	passInterval = 500 * time.Millisecond
 )
 
 // Options control a run.
 type Options struct {
 	// BytesPerSecond bounds the terms that all helpers send together.
 	BytesPerSecond int64
+	// Concurrency bounds the orders in progress. 0 selects [DefaultConcurrency].
+	Concurrency int
+	// MaxQueueingDelay is that of [bulk.Limits].
+	MaxQueueingDelay time.Duration
+	Shard            bulk.Shard
 	// StallTimeout ends a run whose passes have made no progress for this long.
 	StallTimeout time.Duration
 	// AllowsUnverified rebuilds a wholly lost stripe even from exactly 8 shares,
@@ -61,6 +69,10 @@ func Run(ctx context.Context, settings *config.Client, options Options) (_ *Repo
 	if options.BytesPerSecond <= 0 || options.StallTimeout < 0 {
 		return nil, fmt.Errorf("rebuild has a budget of %d bytes per second and a stall timeout of %v, expected a positive budget and no negative timeout", options.BytesPerSecond, options.StallTimeout)
 	}
+	limits := options.getLimits()
+	if err := limits.Validate(); err != nil {
+		return nil, err
+	}
 	credentials, err := settings.TLS.LoadCredentials()
 	if err != nil {
 		return nil, err
@@ -76,87 +88,100 @@ func Run(ctx context.Context, settings *config.Client, options Options) (_ *Repo
 	// The end of a handoff needs a ballot, also while no gateway runs.
 	defer delegation.StartWorker(opened)()
 	opened.FetchLatestMap(ctx)
-	return newRunner(options, opened.GetMap(), credentials, createCallFunc(opened)).runPasses(ctx)
+	r := newRunner(options, opened.GetMap(), credentials, createCallFunc(opened))
+	limits.Concurrency = min(limits.Concurrency, maxOrdersPerGroup*len(r.Map.Groups))
+	throttle, stopThrottle := bulk.StartThrottle(opened, limits)
+	defer stopThrottle()
+	r.throttle = throttle
+	return r.runPasses(ctx)
 }
+
+func (o *Options) getLimits() bulk.Limits {
+	return bulk.Limits{
+		Concurrency: cmp.Or(o.Concurrency, DefaultConcurrency), Rate: float64(o.BytesPerSecond),
+		Burst: o.getMaxBatchBytes(), MaxQueueingDelay: o.MaxQueueingDelay,
+	}
+}
+
+func (o *Options) getMaxBatchBytes() int { return int(min(o.BytesPerSecond, maxBatchBytes)) }
 
 func newRunner(options Options, liveMap *placement.LiveMap, credentials *identity.Credentials, call CallFunc) *runner {
 	return &runner{
-		rebuilder: newRebuilder(options, liveMap.Get(), credentials, call, newLimiter(options.BytesPerSecond)),
+		rebuilder: newRebuilder(options, liveMap.Get(), credentials, call, bulk.NewThrottle(options.getLimits())),
 		liveMap:   liveMap, lastLossTime: time.Now(),
 	}
 }
 
 func (r *runner) runPasses(ctx context.Context) (*Report, error) {
-	progressTime, lowestCount, invalidationCount := r.startTime, math.MaxInt, 0
-	for report := &r.report; ; {
+	report, lowestCount, invalidationCount := &r.report, math.MaxInt, 0
+	err := bulk.RepeatPasses(ctx, r.StallTimeout, func() (result bulk.PassResult, _ error) {
 		previousItemCount := report.RebuiltItemCount
 		r.runPass(ctx)
-		if ctx.Err() != nil {
-			return report, context.Cause(ctx)
-		}
 		incompleteCount, hasGainedItems := report.GetIncompleteCount(), r.progress.finishPass()
-		switch {
-		case incompleteCount == 0 && len(report.UnavailableGroups) == 0:
-			isOutdated := r.invalidateOutdatedRanges(ctx)
-			if ctx.Err() != nil {
-				return report, context.Cause(ctx)
-			}
-			if report.IsWhole = !isOutdated; report.IsWhole || invalidationCount == maxInvalidationCount {
-				return report, nil
-			}
-			progressTime, lowestCount, invalidationCount = time.Now(), math.MaxInt, invalidationCount+1
-		case report.RebuiltItemCount > previousItemCount || hasGainedItems && incompleteCount < lowestCount:
-			progressTime, lowestCount = time.Now(), incompleteCount
-		case lowestCount == math.MaxInt: // The timeout starts at the end of a scan of all keys.
-			progressTime, lowestCount = time.Now(), incompleteCount
-		case time.Since(progressTime) >= r.StallTimeout:
-			return report, nil
+		if incompleteCount == 0 && len(report.UnavailableGroups) == 0 && ctx.Err() == nil {
+			report.IsWhole = !r.invalidateOutdatedRanges(ctx) && ctx.Err() == nil
+			lowestCount, invalidationCount = math.MaxInt, invalidationCount+1
+			return bulk.PassResult{IsDone: report.IsWhole || invalidationCount > maxInvalidationCount, HasProgressed: true}, nil
 		}
-		_ = timing.SleepFor(ctx, passInterval)
+		// The timeout starts at the end of a scan of all keys.
+		result.HasProgressed = lowestCount == math.MaxInt || report.RebuiltItemCount > previousItemCount ||
+			hasGainedItems && incompleteCount < lowestCount
+		if result.HasProgressed {
+			lowestCount = incompleteCount
+		}
+		return result, nil
+	})
+	if errors.Is(err, bulk.ErrStalled) {
+		err = nil
 	}
+	return report, err
 }
 
-// planPage returns the tasks for the keys of lists.
-func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inventory) (tasks []*plannedTask) {
+// planPage returns the tasks for the keys of lists. The first pass leaves replaced versions to the second,
+// so that they delay no latest version.
+func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inventory) []*plannedTask {
+	views, itemCounts := groupVersions(lists), map[secretVersion]int{}
 	var suspects []*keyView
-	var keys, undecidedKeys, displacedKeys []placement.KeyID
-	itemCounts := map[secretVersion]int{}
-	for key, view := range groupEntries(lists) {
-		if view.awaitsDecision() {
-			undecidedKeys = append(undecidedKeys, key)
-		}
-		if view.latest.Value.HasSecret() {
+	r.updateReport(func(report *Report) {
+		for _, view := range views {
+			result, value := &r.ranges[view.key.GetRange()], &view.latest.Value
+			if view.awaitsDecision() {
+				report.IncompleteStripeCounts[ReasonUndecided] += placement.StripeCount
+				result.isWhole = false
+			}
+			if !value.HasSecret() {
+				continue
+			}
+			if !view.isStale {
+				report.StripeCount += placement.StripeCount
+				result.stripeCount += placement.StripeCount
+			}
+			for stripe, primary := range r.Map.GetPrimaries(view.key) {
+				result.hasOtherHolder = result.hasOtherHolder || view.getHolderGroup(uint8(stripe)) != primary
+			}
 			itemCount := view.countListedItems()
-			itemCounts[secretVersion{key, view.latest.Value.Version}] = itemCount
-			if keys = append(keys, key); itemCount < wholeItemCount {
+			switch itemCounts[secretVersion{view.key, value.Version}] = itemCount; {
+			case itemCount == wholeItemCount:
+			case view.depth > 0 && report.PassCount == 1:
+				report.IncompleteStripeCounts[ReasonPostponed]++
+				result.isWhole = false
+			default:
 				suspects = append(suspects, view)
 			}
-			for stripe, primary := range r.Map.GetPrimaries(key) {
-				if view.getHolderGroup(uint8(stripe)) != primary {
-					displacedKeys = append(displacedKeys, key)
-				}
-			}
 		}
-	}
-	r.updateReport(func(report *Report) {
-		report.StripeCount += len(keys) * placement.StripeCount
 		r.progress.addCounts(itemCounts)
-		for _, key := range keys {
-			r.ranges[key.GetRange()].stripeCount += placement.StripeCount
-		}
-		for _, key := range displacedKeys {
-			r.ranges[key.GetRange()].hasOtherHolder = true
-		}
-		for _, key := range undecidedKeys {
-			report.IncompleteStripeCounts[ReasonUndecided] += placement.StripeCount
-			r.ranges[key.GetRange()].isWhole = false
-		}
 	})
-	tasks, incompleteKeys := r.planKeys(ctx, slices.Collect(maps.Keys(lists)), suspects)
-	r.updateReport(func(*Report) {
+	tasks, incompleteKeys, lostKeys := r.planKeys(ctx, slices.Collect(maps.Keys(lists)), suspects)
+	r.updateReport(func(report *Report) {
 		for _, key := range incompleteKeys {
 			r.ranges[key.GetRange()].isWhole = false
 		}
+		for _, key := range lostKeys {
+			r.ranges[key.GetRange()].lostVersionCount++
+			r.ranges[key.GetRange()].stripeCount -= placement.StripeCount
+		}
+		report.LostVersionCount += len(lostKeys)
+		report.StripeCount -= len(lostKeys) * placement.StripeCount
 	})
 	return tasks
 }

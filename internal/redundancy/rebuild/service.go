@@ -315,12 +315,12 @@ func mayRebuild(clusterMap *placement.Map, key placement.KeyID, locations *regis
 	return locations.HasDistinctSites(clusterMap) && clusterMap.AssignsStripe(key, int(stripe), locations[stripe].PrimaryGroup)
 }
 
-// isTaskValid reports whether, by this node's own record, task is for the current
-// write, and the target and each source are where placement puts their slots.
+// isTaskValid reports whether, by this node's own record, task is for a committed
+// write that is kept, and the target and each source are where placement puts their slots.
 func (s *Service) isTaskValid(order *Order, task *Task) bool {
 	record, err := s.Replica.GetRecord(task.Key)
-	value := &record.Committed.State.Value
-	if err != nil || !value.IsCurrent(task.WriteID) || value.Locations[task.Stripe].PrimaryGroup != order.TargetGroup ||
+	value := record.Committed.State.FindWrite(task.WriteID)
+	if err != nil || value == nil || value.Locations[task.Stripe].PrimaryGroup != order.TargetGroup ||
 		!mayRebuild(s.Map.Get(), task.Key, &value.Locations, task.Stripe) {
 		return false
 	}

@@ -174,15 +174,18 @@ func (s *Service) storeItem(order *Order, taskIndex int, digests *sharing.Stripe
 	return (task.Digests == nil || *task.Digests == *digests) && s.isTaskValid(order, task) && s.Replica.AddRebuiltItem(item) == nil
 }
 
-// endHandoff changes nothing unless the write is current and this group is its primary group.
+// endHandoff changes nothing unless the write is kept and this group is its primary group.
 func (s *Service) endHandoff(ctx context.Context, request *EndHandoffRequest) (codec.Message, error) {
 	record, err := s.Replica.GetRecord(request.Key)
 	if err != nil {
 		return nil, err
 	}
-	value := &record.Committed.State.Value
+	value := record.Committed.State.FindWrite(request.WriteID)
+	if value == nil {
+		return &protocol.Empty{}, nil
+	}
 	location := &value.Locations[request.Stripe]
-	isHandoff := value.IsCurrent(request.WriteID) && location.IsHandedOff && location.PrimaryGroup == s.self.Node.Group
+	isHandoff := location.IsHandedOff && location.PrimaryGroup == s.self.Node.Group
 	if isHandoff && !s.Submit(ctx, record.Path, value.NewHandoffEnd(request.Stripe)) {
 		return nil, errors.New("no write quorum accepted the end of a handoff")
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -23,6 +23,7 @@ const (
 	// DefaultWorkerBytesPerSecond is the default of [WorkerOptions.BytesPerSecond].
 	DefaultWorkerBytesPerSecond = 20_000_000
 
+	workerConcurrency = 32
 	// laggingAuditFraction is the part of the budget that applies while the audit lags.
 	laggingAuditFraction = 0.1
 	// pollInterval is the wait after a round that found no key. Each round that rebuilds none of its
@@ -64,7 +65,7 @@ type worker struct {
 	call           CallFunc
 	assigned       GroupAssignment
 	isAuditLagging func() bool
-	limiter        *rate.Limiter
+	throttle       *bulk.Throttle
 	logger         *slog.Logger
 }
 
@@ -79,11 +80,16 @@ func RunWorker(
 	}
 	w := &worker{
 		WorkerOptions: options, liveMap: opened.GetMap(), getCredentials: opened.GetPool().GetCredentials,
-		call: createCallFunc(opened), assigned: assigned, limiter: newLimiter(options.BytesPerSecond), logger: logger,
-		isAuditLagging: opened.IsAuditLagging,
+		call: createCallFunc(opened), assigned: assigned, throttle: newWorkerThrottle(options.BytesPerSecond),
+		logger: logger, isAuditLagging: opened.IsAuditLagging,
 	}
 	w.serveGroups(ctx)
 	return nil
+}
+
+// newWorkerThrottle does not yield to clients: the budget of a worker is small, and its stripes are the most exposed.
+func newWorkerThrottle(bytesPerSecond int64) *bulk.Throttle {
+	return bulk.NewThrottle((&Options{BytesPerSecond: bytesPerSecond, Concurrency: workerConcurrency}).getLimits())
 }
 
 // serveGroups serves each group that the map has or gains, so that a slow one delays no other.
@@ -143,18 +149,15 @@ func (w *worker) runRound(ctx context.Context, group placement.GroupID) *Report 
 	if w.isAuditLagging() {
 		bytesPerSecond *= laggingAuditFraction
 	}
-	w.limiter.SetLimit(rate.Limit(bytesPerSecond))
-	r := newRebuilder(Options{}, w.liveMap.Get(), credentials, w.call, w.limiter)
+	w.throttle.SetRate(bytesPerSecond)
+	r := newRebuilder(Options{BytesPerSecond: w.BytesPerSecond}, w.liveMap.Get(), credentials, w.call, w.throttle)
 	r.scope = &workerScope{group: group, allowsNoSurvivor: excludesSiteLoss(claims)}
 	// A claim selects only the keys. Two members must agree on the write, and each holder reports its own loss.
 	records, failures := callNodes[Inventory](ctx, r.callNode, createRequests(claims, request))
 	r.recordFailures(failures)
-	views := groupEntries(records)
-	maps.DeleteFunc(views, func(_ placement.KeyID, view *keyView) bool { return !view.latest.Value.HasSecret() })
-	tasks, _ := r.planKeys(ctx, slices.Collect(r.Map.AllNodes()), slices.Collect(maps.Values(views)))
-	batches := r.newBatchQueue()
-	batches.addTasks(ctx, tasks)
-	batches.finishBatches(ctx)
+	views := slices.DeleteFunc(groupVersions(records), func(view *keyView) bool { return !view.latest.Value.HasSecret() })
+	tasks, _, _ := r.planKeys(ctx, slices.Collect(r.Map.AllNodes()), views)
+	r.runTasks(ctx, tasks)
 	return &r.report
 }
 

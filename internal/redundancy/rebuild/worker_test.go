@@ -38,7 +38,7 @@ func (c *memoryCluster) newWorker(bytesPerSecond int64) *worker {
 	return &worker{
 		WorkerOptions: WorkerOptions{BytesPerSecond: bytesPerSecond}, liveMap: placement.NewLiveMap(c.clusterMap),
 		getCredentials: func() *identity.Credentials { return credentials }, call: c.createCaller(credentials.GetPeer()),
-		assigned: allGroups{}, isAuditLagging: func() bool { return false }, limiter: newLimiter(bytesPerSecond),
+		assigned: allGroups{}, isAuditLagging: func() bool { return false }, throttle: newWorkerThrottle(bytesPerSecond),
 		logger: slog.New(slog.DiscardHandler),
 	}
 }
@@ -265,13 +265,11 @@ func TestWorkerRebuildsNothingUnverified(t *testing.T) {
 	// The nodes refuse such an order too.
 	credentials, options := c.newWorker(1).getCredentials(), Options{AllowsUnverified: true}
 	call := c.createCaller(credentials.GetPeer())
-	r := newRebuilder(options, c.clusterMap, credentials, call, newLimiter(maxBatchBytes))
+	r := newRebuilder(options, c.clusterMap, credentials, call, newWorkerThrottle(maxBatchBytes))
 	views := r.describeKeys(t.Context(), slices.Collect(c.clusterMap.AllNodes()), []*keyView{{key: w.Key, latest: &Entry{
 		Value: c.replicas[placement.NodeID{}].records[w.Key].Committed.State.Value,
 	}}})
-	batches := r.newBatchQueue()
-	batches.addTasks(t.Context(), []*plannedTask{r.planKey(views[w.Key], views[w.Key])[0].task})
-	batches.finishBatches(t.Context())
+	r.runTasks(t.Context(), []*plannedTask{r.planKey(views[w.Key], views[w.Key])[0].task})
 	require.Contains(t, r.report.LastError, "needs the role operator")
 	require.Zero(t, c.getStoredSlots(w, 0))
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -185,6 +185,6 @@ func (c *memoryCluster) runPass() *Report {
 func (c *memoryCluster) newPass() *pass {
 	return &pass{
 		Options: &Options{SecretsPerSecond: 1, MaxAge: time.Hour}, getDealer: func() *Dealer { return c.dealer },
-		limiter: rate.NewLimiter(rate.Inf, 1), batchSize: minBatchSize, startTime: time.Now(),
+		throttle: bulk.NewThrottle(bulk.Limits{Concurrency: 1}), startTime: time.Now(), retryTimeout: time.Millisecond,
 	}
 }

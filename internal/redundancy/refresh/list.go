@@ -76,8 +76,6 @@ type ListRequest struct {
 	UndecidedBefore register.Timestamp
 	// MinUndecidedAge, in milliseconds, omits the items that the node has stored more recently.
 	MinUndecidedAge uint32
-	// Members holds the members of the node's group that the dealer asks.
-	Members placement.MemberSet
 	// DiskTimes is indexed by group.
 	DiskTimes []GroupDiskTimes
 }
@@ -94,7 +92,6 @@ func (m *ListRequest) Code(c *codec.Codec) {
 	codec.Uint(c, &m.DealtBefore)
 	codec.Uint(c, &m.UndecidedBefore)
 	codec.Uint(c, &m.MinUndecidedAge)
-	codec.Index(c, &m.Members, placement.AllMembers+1)
 	codec.List(c, &m.DiskTimes, func(times *GroupDiskTimes, c *codec.Codec) {
 		for member := range times {
 			codec.Uint(c, &times[member])
@@ -155,9 +152,6 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 		h.Replica.HasUndecidedWrite(request.UndecidedBefore, time.Duration(request.MinUndecidedAge)*time.Millisecond, isVisible)
 	var err error
 	reply.Next, err = keyscan.VisitPage(h.Replica, request.Span, func(key placement.KeyID) (keyscan.Cost, error) {
-		if !request.isReporter(key, h.Replica.Self) {
-			return keyscan.Cost{}, nil
-		}
 		record, err := h.Replica.GetRecord(key)
 		if err != nil {
 			return keyscan.Cost{}, err
@@ -184,18 +178,6 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 	reply.MapVersion = h.Replica.Map.Get().Version
 	reply.IsJoining = reply.IsJoining || reply.MapVersion != mapVersion
 	return reply, nil
-}
-
-// isReporter reports whether node is among the last 7 of m.Members in the position order of key.
-// These intersect the 4 members of an accept quorum, and the 6 that grant a binding.
-func (m *ListRequest) isReporter(key placement.KeyID, node placement.NodeID) bool {
-	positions, laterCount := placement.GetPositions(key, node.Group), 0
-	for _, member := range positions[positions.FindPosition(node.Member)+1:] {
-		if m.Members.Contains(member) {
-			laterCount++
-		}
-	}
-	return laterCount < placement.MinActiveMemberCount
 }
 
 // GetDealTime returns the time of the put or refresh that created the items of value.

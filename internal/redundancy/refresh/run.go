@@ -1,45 +1,46 @@
 package refresh
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
+	"github.com/wayward-custody/sharevault/internal/redundancy/keyscan"
 )
 
 // Defaults of [Options].
 const (
-	DefaultSecretsPerSecond = 100
-	DefaultMaxAge           = 30 * 24 * time.Hour
-	DefaultScanInterval     = 10 * time.Minute
+	// DefaultSecretsPerSecond refreshes 40 million secrets in 4.5 hours.
+	DefaultSecretsPerSecond = 2500
+	// DefaultConcurrency allows that rate with 8 round trips of 100 ms for each refresh.
+	DefaultConcurrency  = 2048
+	DefaultMaxAge       = 30 * 24 * time.Hour
+	DefaultScanInterval = 10 * time.Minute
 )
 
 const (
-	// maxConcurrentCount bounds the refreshes in progress. Each takes 6 round trips, so
-	// at 100 ms for each this allows 850 a second.
+	// maxConcurrentCount bounds the renewals in progress, and burstSeconds lets them make up for timers that fire late.
 	maxConcurrentCount = 512
-	// burstSeconds lets a high rate make up for timers that fire late.
-	burstSeconds = 0.01
-	// A batch holds the refreshes of one scan interval, within these bounds.
-	minBatchSize = 1000
-	maxBatchSize = 1 << 19
-	// batchTimeFactor is the least ratio of the time of a batch to that of the scan before it.
-	batchTimeFactor = 4
-	// The failed refreshes of a batch are repeated up to maxRetryCount times, after retryDelay. Overload
-	// is a likely cause, so a retry has a lower concurrency.
-	maxRetryCount           = 3
-	retryDelay              = time.Second
-	maxConcurrentRetryCount = 16
+	burstSeconds       = 0.01
+	// exposedScanDelay bounds the time by which refreshes for age alone delay the first scan, and so exposed secrets.
+	exposedScanDelay = time.Minute
+	// retryTimeout is the time for which a failed refresh or scan is repeated.
+	retryTimeout = 3 * time.Second
+	// The retries of a pass take at most retryBurst attempts and retryFraction of its rate, so an outage delays it little.
+	retryBurst    = 1024
+	retryFraction = 0.1
+	// maxUnfinishedCount bounds [pass.unfinished]. Beyond it, a report may count a secret twice.
+	maxUnfinishedCount = 1 << 19
 )
 
 // Options control a run.
@@ -47,14 +48,20 @@ type Options struct {
 	// Paths, unless it is empty, replaces the scan for secrets that are due.
 	Paths            []string
 	SecretsPerSecond float64
+	// Concurrency bounds the refreshes in progress. 0 selects [DefaultConcurrency].
+	Concurrency int
+	// MaxQueueingDelay is that of [bulk.Limits].
+	MaxQueueingDelay time.Duration
+	// Shard restricts the scan.
+	Shard bulk.Shard
 	// Items are due if they are older than MaxAge, or than DealtBefore, or have been on
 	// a spare, in a handoff group or on a replaced disk.
 	MaxAge      time.Duration
 	DealtBefore time.Time
 	// IsContinuous repeats the pass until the context ends.
 	IsContinuous bool
-	// ScanInterval is the wait between passes. During a pass, a scan follows each batch
-	// of about this duration, and moves newly exposed secrets to the front.
+	// ScanInterval is the wait between passes. A long continuous pass also
+	// looks for newly exposed secrets this often.
 	ScanInterval time.Duration
 	// OnProgress, if not nil, receives the report after each change. Calls are not concurrent.
 	OnProgress func(Report)
@@ -70,14 +77,19 @@ func (o *Options) validateLimits() error {
 		return fmt.Errorf("scan interval is %v, expected a positive duration", o.ScanInterval)
 	case o.DealtBefore.After(time.Now()):
 		return fmt.Errorf("items are due if dealt before %s, expected a time in the past", o.DealtBefore.Format(time.RFC3339))
+	case o.Shard != bulk.Shard{} && len(o.Paths) > 0:
+		return fmt.Errorf("refresh of a shard has %d paths, expected none", len(o.Paths))
 	case o.IsContinuous && len(o.Paths) > 0:
 		return fmt.Errorf("continuous refresh has %d paths, expected none", len(o.Paths))
 	}
-	return nil
+	return new(o.getLimits()).Validate()
 }
 
-func (o *Options) getBatchSize(duration time.Duration) int {
-	return int(min(max(o.SecretsPerSecond*duration.Seconds(), minBatchSize), maxBatchSize))
+func (o *Options) getLimits() bulk.Limits {
+	return bulk.Limits{
+		Concurrency: cmp.Or(o.Concurrency, DefaultConcurrency), Rate: o.SecretsPerSecond,
+		MaxQueueingDelay: o.MaxQueueingDelay,
+	}
 }
 
 // Report counts the secrets of one pass.
@@ -97,6 +109,11 @@ type Report struct {
 	FailedScanCount int     `json:"failed_scans"`
 	LastError       string  `json:"last_error,omitempty"`
 	ElapsedSeconds  float64 `json:"elapsed_seconds"`
+	// Cutoff is the time from which items are not due for their age. As [Options.DealtBefore], it resumes the pass.
+	Cutoff time.Time `json:"-"`
+	// Fraction is the finished share of the present scan, and RemainingTime an estimate of its rest, or 0.
+	Fraction      float64       `json:"-"`
+	RemainingTime time.Duration `json:"-"`
 	// lastCause is the last error of a refresh without its path, which no server may log.
 	lastCause error
 }
@@ -115,45 +132,47 @@ func (r *Report) IsComplete() bool {
 type pass struct {
 	*Options
 	getDealer func() *Dealer
-	limiter   *rate.Limiter
-	batchSize int
+	throttle  *bulk.Throttle
 	startTime time.Time
 	// startWorker, if set, runs the ballots that nodes need, until its result is called.
-	startWorker     func() (stop func())
-	decisionTimeout time.Duration
+	startWorker                   func() (stop func())
+	decisionTimeout, retryTimeout time.Duration
 
-	mutex  sync.Mutex
-	report Report
+	mutex     sync.Mutex
+	report    Report
+	diskTimes []GroupDiskTimes
+	// unfinished holds the candidates that have failed or were deferred, which later scans omit.
+	unfinished map[Candidate]bool
 }
 
-// Run refreshes the secrets that are due, the exposed ones first and then the oldest,
-// and returns the report of its last pass. It keeps no state, so a later run resumes an
-// interrupted one, and concurrent runs only waste work.
+// Run refreshes the secrets that are due, the exposed ones first, and returns the report of its last
+// pass. It keeps no state, so a later run resumes an interrupted one, and concurrent runs only waste work.
 func (s *Session) Run(ctx context.Context, options Options) (Report, error) {
 	if err := options.validateLimits(); err != nil {
 		return Report{}, err
 	}
-	limiter := rate.NewLimiter(rate.Limit(options.SecretsPerSecond), 1+int(min(options.SecretsPerSecond*burstSeconds, maxConcurrentCount)))
-	batchSize := options.getBatchSize(options.ScanInterval)
+	throttle, stopThrottle := bulk.StartThrottle(s.coordinator, options.getLimits())
+	defer stopThrottle()
 	for number := 1; ; number++ {
-		p := &pass{Options: &options, getDealer: s.GetDealer, limiter: limiter, batchSize: batchSize, startTime: time.Now(), report: Report{Pass: number}}
-		p.startWorker, p.decisionTimeout = func() func() { return delegation.StartWorker(s.coordinator) }, defaultDecisionTimeout
-		if p.runPass(ctx); !options.IsContinuous || ctx.Err() != nil {
-			return p.report, ctx.Err()
+		p := &pass{
+			Options: &options, getDealer: s.GetDealer, throttle: throttle, startTime: time.Now(),
+			startWorker:     func() func() { return delegation.StartWorker(s.coordinator) },
+			decisionTimeout: defaultDecisionTimeout, retryTimeout: retryTimeout, report: Report{Pass: number},
 		}
-		if timing.SleepFor(ctx, options.ScanInterval) != nil {
+		if p.runPass(ctx); !options.IsContinuous || timing.SleepFor(ctx, options.ScanInterval) != nil {
 			return p.report, ctx.Err()
 		}
 	}
 }
 
 func (p *pass) runPass(ctx context.Context) {
+	p.report.Cutoff, p.unfinished = time.UnixMicro(int64(p.getCutoff())), map[Candidate]bool{}
 	if len(p.Paths) > 0 {
-		batch := make([]Candidate, len(p.Paths))
+		candidates := make([]Candidate, len(p.Paths))
 		for index, path := range p.Paths {
-			batch[index] = Candidate{Path: path, Reasons: ReasonAge}
+			candidates[index] = Candidate{Path: path, Reasons: ReasonAge}
 		}
-		p.refreshBatch(ctx, batch)
+		p.runJob(ctx, bulk.NewListJob(candidates), true)
 	} else {
 		p.refreshDecidedSecrets(ctx)
 	}
@@ -171,88 +190,83 @@ func (p *pass) getCutoff() register.Timestamp {
 	return max(convertTime(p.startTime.Add(-p.MaxAge)), convertTime(p.DealtBefore))
 }
 
+// refreshDueSecrets needs a second scan only if the first has postponed writes that are due for their age alone.
 func (p *pass) refreshDueSecrets(ctx context.Context) {
-	due := newBacklog(p.batchSize)
-	var diskTimes []GroupDiskTimes
-	for end := convertTime(p.startTime); ctx.Err() == nil; {
-		scanStartTime := time.Now()
-		s := &scan{dealer: p.getDealer(), cutoff: p.getCutoff(), end: end, diskTimes: diskTimes, backlog: due}
-		failures := s.scanGroups(ctx)
-		diskTimes = s.diskTimes
-		if len(failures) > 0 && ctx.Err() == nil {
-			p.updateReport(func(report *Report) {
-				report.FailedScanCount, report.LastError = report.FailedScanCount+len(failures), failures[0].Error()
-			})
-		}
-		batch, isExposedExhausted, isLast := due.takeBatch()
-		nextBatchSize := max(p.batchSize, p.getBatchSize(batchTimeFactor*time.Since(scanStartTime)))
-		due.exposed.limit, due.aged.limit = nextBatchSize, nextBatchSize
-		if p.refreshBatch(ctx, batch); isLast {
-			return
-		}
-		if p.IsContinuous && isExposedExhausted {
-			// A disk that is replaced during a long pass exposes secrets of every age.
-			due.exposed.cursor, end = Candidate{}, convertTime(time.Now())
-		}
+	agedBudget := int64(min(p.SecretsPerSecond*exposedScanDelay.Seconds(), math.MaxInt32))
+	postponed := p.refreshRanges(ctx, p.Shard.ListRanges(), p.startTime, max(agedBudget, 1))
+	if len(postponed) == 0 {
+		return
 	}
+	var exposedScans sync.WaitGroup
+	defer exposedScans.Wait()
+	intervalContext, endIntervals := context.WithCancel(ctx)
+	defer endIntervals()
+	exposedScans.Go(func() {
+		// A disk that is replaced during a long pass exposes secrets of every age.
+		for p.IsContinuous && timing.SleepFor(intervalContext, p.ScanInterval) == nil {
+			p.refreshRanges(ctx, p.Shard.ListRanges(), time.Now(), 0)
+		}
+	})
+	p.refreshRanges(ctx, postponed, p.startTime, math.MaxInt64)
 }
 
-func (p *pass) refreshBatch(ctx context.Context, batch []Candidate) {
-	p.updateReport(func(report *Report) { report.SelectedCount += len(batch) })
-	failed := p.attemptRefreshes(ctx, batch, false)
-	for range maxRetryCount {
-		if len(failed) == 0 || timing.SleepFor(ctx, retryDelay) != nil {
-			return
+// refreshRanges refreshes the exposed writes of ranges from before end, and up to agedBudget others that are
+// due. It returns the key ranges that may have more of those.
+func (p *pass) refreshRanges(
+	ctx context.Context, ranges []placement.RangeIndex, end time.Time, agedBudget int64,
+) (postponed []placement.RangeIndex) {
+	s := &scan{pass: p, cutoff: p.getCutoff(), end: convertTime(end), diskTimes: p.fetchDiskTimes(ctx)}
+	s.agedBudget.Store(agedBudget)
+	p.runJob(ctx, keyscan.NewJob(s.newScanner(), ranges, s.planWindow), agedBudget > 0)
+	for _, index := range ranges {
+		if s.isPostponed[index].Load() {
+			postponed = append(postponed, index)
 		}
-		failed = p.attemptRefreshes(ctx, failed, true)
 	}
+	return postponed
 }
 
-// attemptRefreshes returns the candidates of batch that have no outcome. A retry ends early once
-// its failures exceed its successes by maxConcurrentRetryCount, so an outage delays a pass little.
-func (p *pass) attemptRefreshes(ctx context.Context, batch []Candidate, isRetry bool) []Candidate {
-	var tasks errgroup.Group
-	if tasks.SetLimit(maxConcurrentCount); isRetry {
-		tasks.SetLimit(maxConcurrentRetryCount)
+func (p *pass) runJob(ctx context.Context, job *bulk.Job[Candidate], reportsFraction bool) {
+	retryBudget := rate.NewLimiter(rate.Limit(p.SecretsPerSecond*retryFraction), retryBurst)
+	job.IsTransient = func(error) bool { return retryBudget.Allow() }
+	job.ProcessItem = func(ctx context.Context, candidate *Candidate) (bulk.Outcome, error) {
+		outcome, err := p.getDealer().RefreshPath(ctx, Target{
+			Path: candidate.Path, WriteID: candidate.WriteID, DealtBefore: max(p.getCutoff(), candidate.DealtAt+1),
+			RequiresHomes: candidate.Reasons.requiresHomes(),
+		})
+		return bulk.Outcome(outcome), err
 	}
-	var failed []Candidate
-	var excessFailureCount atomic.Int64
-	for ; len(batch) > 0; batch = batch[1:] {
-		if isRetry && excessFailureCount.Load() >= maxConcurrentRetryCount || timing.SleepFor(ctx, p.limiter.Reserve().Delay()) != nil {
-			break
-		}
-		candidate := batch[0]
-		tasks.Go(func() error {
-			outcome, err := p.getDealer().RefreshPath(ctx, Target{
-				Path: candidate.Path, WriteID: candidate.WriteID, DealtBefore: max(p.getCutoff(), candidate.DealtAt+1),
-				RequiresHomes: candidate.Reasons.requiresHomes(),
-			})
-			if err != nil && ctx.Err() != nil {
-				return ctx.Err()
+	job.OnResult = func(candidate *Candidate, outcome bulk.Outcome, err error) {
+		p.updateReport(func(report *Report) {
+			report.addResult(candidate, Outcome(outcome), err)
+			if (err != nil || Outcome(outcome) == OutcomeDeferred) && len(p.unfinished) < maxUnfinishedCount {
+				p.unfinished[*candidate] = true
 			}
-			p.updateReport(func(report *Report) {
-				if isRetry {
-					report.removeFailure()
-				}
-				if report.addResult(&candidate, outcome, err); err == nil {
-					excessFailureCount.Add(-1)
-					return
-				}
-				excessFailureCount.Add(1)
-				failed = append(failed, candidate)
-			})
-			return nil
 		})
 	}
-	_ = tasks.Wait() // The only error is that of ctx, which the callers check.
-	return slices.Concat(batch, failed)
+	listedCount := 0
+	onProgress := func(progress *bulk.Progress) {
+		p.updateReport(func(report *Report) {
+			report.SelectedCount, listedCount = report.SelectedCount+progress.ListedCount-listedCount, progress.ListedCount
+			if reportsFraction {
+				report.Fraction, report.RemainingTime = progress.Fraction, progress.EstimateRemainingTime()
+			}
+		})
+	}
+	progress, _ := bulk.Run(ctx, job, bulk.Options{Throttle: p.throttle, RetryTimeout: p.retryTimeout, OnProgress: onProgress})
+	if progress.FailedPartCount > 0 {
+		p.recordScanFailure(progress.LastPartError)
+	}
 }
 
-// removeFailure takes back the result of a refresh that has been repeated.
-func (r *Report) removeFailure() {
-	if r.FailedCount--; r.FailedCount+r.FailedScanCount == 0 {
-		r.LastError, r.lastCause = "", nil
-	}
+func (p *pass) isUnfinished(candidate *Candidate) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.unfinished[*candidate]
+}
+
+func (p *pass) recordScanFailure(err error) {
+	p.updateReport(func(report *Report) { report.FailedScanCount, report.LastError = report.FailedScanCount+1, err.Error() })
 }
 
 func (r *Report) addResult(candidate *Candidate, outcome Outcome, err error) {

@@ -3,142 +3,136 @@ package refresh
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/redundancy/keyscan"
 )
 
-// maxScanAttemptCount lets a second attempt give the keys of a member that has just failed to another.
-const maxScanAttemptCount = 2
-
-// scan collects the candidates of all groups once. It is complete if 7 members of each group have
+// scan lists the writes of some key ranges that are due. It is complete if 7 members of each group have
 // reported each key: a node that was partitioned or paused is ready, but lacks recent records.
 type scan struct {
-	dealer *Dealer
+	*pass
 	// cutoff is the DealtAt from which a write lacks [ReasonAge], and end that from which it is ignored.
 	cutoff, end register.Timestamp
-	// diskTimes starts with the result of the previous scan, so that an absent member hides no reason.
-	diskTimes []GroupDiskTimes
-
-	mutex   sync.Mutex
-	backlog *backlog
+	diskTimes   []GroupDiskTimes
+	// agedBudget is the number of writes that the scan may still select for their age alone. Once it is used
+	// up, the scan selects only exposed writes, and marks the key ranges that it passes as postponed.
+	agedBudget  atomic.Int64
+	isPostponed [placement.RangeCount]atomic.Bool
+	// hasFailed is true for each group that the report counts as a failed scan.
+	hasFailed [placement.MaxGroupCount]atomic.Bool
 }
 
-// scanGroups returns the error of each group that it could not scan completely.
-func (s *scan) scanGroups(ctx context.Context) (failures []error) {
-	errs := make([]error, len(s.dealer.Map.Groups))
-	s.diskTimes = append(s.diskTimes, make([]GroupDiskTimes, len(errs)-len(s.diskTimes))...)
-	members, slowMembers := make([]placement.MemberSet, len(errs)), make([]placement.MemberSet, len(errs))
-	var pending []placement.GroupID
-	for group := range placement.GroupID(len(errs)) {
-		if !s.dealer.Map.IsRemoved(group) {
-			pending = append(pending, group)
+// listedCandidate is the report of one node.
+type listedCandidate struct {
+	Candidate
+	position keyscan.Position
+}
+
+// fetchDiskTimes returns the latest times that the pass has seen, so that an absent member hides no reason.
+func (p *pass) fetchDiskTimes(ctx context.Context) []GroupDiskTimes {
+	dealer := p.getDealer()
+	nodes := slices.Collect(dealer.Map.AllNodes())
+	replies := make([]ListReply, len(nodes))
+	dealer.RunAll(len(nodes), func(index int) {
+		if dealer.Call(ctx, nodes[index], new(ListRequest), &replies[index]) != nil {
+			replies[index] = ListReply{}
+		}
+	})
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.diskTimes = append(p.diskTimes, make([]GroupDiskTimes, max(len(dealer.Map.Groups)-len(p.diskTimes), 0))...)
+	for index, node := range nodes {
+		known := &p.diskTimes[node.Group][node.Member]
+		*known = cmp.Or(replies[index].DiskCreatedAt, *known)
+	}
+	return slices.Clone(p.diskTimes)
+}
+
+func (s *scan) newScanner() *keyscan.Scanner[listedCandidate] {
+	return &keyscan.Scanner[listedCandidate]{
+		GetMap: func() *placement.Map { return s.getDealer().Map }, FetchPage: s.fetchPage,
+		GetPosition: func(listed *listedCandidate) keyscan.Position { return listed.position },
+	}
+}
+
+func (s *scan) fetchPage(
+	ctx context.Context, clusterMap *placement.Map, node placement.NodeID, span keyscan.Span,
+) (listed []listedCandidate, next keyscan.Position, err error) {
+	request, reply := &ListRequest{Span: span, DiskTimes: s.diskTimes}, new(ListReply)
+	if s.agedBudget.Load() > 0 {
+		request.DealtBefore = s.cutoff
+	}
+	switch err := s.getDealer().Call(ctx, node, request, reply); {
+	case err != nil:
+		return nil, 0, err
+	case reply.IsCatchingUp:
+		return nil, 0, errNotReady
+	case reply.IsJoining || reply.MapVersion != clusterMap.Version:
+		return nil, 0, fmt.Errorf("it does not vote on all its key ranges of cluster map version %d; the map is changing",
+			clusterMap.Version)
+	}
+	for _, candidate := range reply.Candidates {
+		listed = append(listed, listedCandidate{candidate, keyscan.GetPosition(clusterMap.HashPath(candidate.Path))})
+	}
+	return listed, reply.Next, nil
+}
+
+// planWindow fails if no group has answered, as while a new map spreads, so that the job repeats the window.
+func (s *scan) planWindow(_ context.Context, window *keyscan.Window[listedCandidate]) ([]Candidate, error) {
+	var failures []error
+	unavailable := window.ListUnavailableGroups()
+	for _, group := range unavailable {
+		var cause error
+		for member := range placement.AllMembers.All() {
+			cause = cmp.Or(cause, window.Errors[placement.NodeID{Group: group, Member: member}])
+		}
+		failures = append(failures, fmt.Errorf("scan group %d: %d members answered, expected %d: %w",
+			group, window.CountAnswers(group), placement.MinActiveMemberCount, cause))
+	}
+	if len(unavailable)*placement.GroupSize == len(window.Entries)+len(window.Errors) {
+		return nil, failures[0]
+	}
+	for index, group := range unavailable {
+		if !s.hasFailed[group].Swap(true) {
+			s.recordScanFailure(failures[index])
 		}
 	}
-	for range maxScanAttemptCount {
-		s.dealer.RunAll(len(pending), func(index int) {
-			group := pending[index]
-			members[group], errs[group] = s.findReadyMembers(ctx, group)
-			if others := members[group] &^ slowMembers[group]; others.Count() >= placement.MinActiveMemberCount {
-				members[group] = others
+	return s.selectCandidates(window), nil
+}
+
+// selectCandidates returns one write of each path, with the reasons of all reports about that path. It is the
+// newest, whose refresh covers the others that are due, so a false or stale report hides no true one.
+func (s *scan) selectCandidates(window *keyscan.Window[listedCandidate]) (selected []Candidate) {
+	newest := map[string]Candidate{}
+	for _, entries := range window.Entries {
+		for _, entry := range entries {
+			if entry.Reasons &^= ReasonAge; entry.DealtAt < s.cutoff {
+				entry.Reasons |= ReasonAge
 			}
-		})
-		s.dealer.RunAll(len(pending), func(index int) {
-			// Fewer than 7 members may still know a binding that no other group does.
-			group := pending[index]
-			slow, err := s.scanGroup(ctx, group, members[group])
-			slowMembers[group], errs[group] = slow, cmp.Or(errs[group], err)
-		})
-		pending = slices.DeleteFunc(pending, func(group placement.GroupID) bool { return errs[group] == nil })
-	}
-	for group, err := range errs {
-		if err != nil {
-			failures = append(failures, fmt.Errorf("scan group %d: %w", group, err))
+			if known := newest[entry.Path]; entry.DealtAt < s.end && entry.Reasons != 0 {
+				reasons := known.Reasons | entry.Reasons
+				if entry.DealtAt >= known.DealtAt {
+					known = entry.Candidate
+				}
+				known.Reasons = reasons
+				newest[entry.Path] = known
+			}
 		}
 	}
-	return failures
-}
-
-// findReadyMembers updates the disk times of group. It also returns an error if members has fewer than 7.
-func (s *scan) findReadyMembers(ctx context.Context, group placement.GroupID) (members placement.MemberSet, err error) {
-	var errs [placement.GroupSize]error
-	s.dealer.RunAll(placement.GroupSize, func(member int) {
-		var reply ListReply
-		node := placement.NodeID{Group: group, Member: placement.MemberIndex(member)}
-		if errs[member] = s.dealer.Call(ctx, node, new(ListRequest), &reply); errs[member] != nil {
-			return
-		}
-		if s.diskTimes[group][member] = reply.DiskCreatedAt; reply.IsCatchingUp {
-			errs[member] = errNotReady
-		}
-	})
-	for member := range placement.AllMembers.All() {
-		if errs[member] == nil {
-			members = members.Add(member)
+	for _, candidate := range newest {
+		if !s.isUnfinished(&candidate) && (candidate.Reasons.isExposed() || s.agedBudget.Add(-1) > 0) {
+			selected = append(selected, candidate)
 		}
 	}
-	if members.Count() < placement.MinActiveMemberCount {
-		err = fmt.Errorf("%d members are ready, expected %d: %w", members.Count(), placement.MinActiveMemberCount, cmp.Or(errs[:]...))
-	}
-	return members, err
-}
-
-func (s *scan) scanGroup(ctx context.Context, group placement.GroupID, members placement.MemberSet) (slowMembers placement.MemberSet, err error) {
-	var errs [placement.GroupSize]error
-	var groupScan keyscan.GroupScan
-	s.dealer.RunAll(placement.GroupSize, func(member int) {
-		if node := (placement.NodeID{Group: group, Member: placement.MemberIndex(member)}); members.Contains(node.Member) {
-			errs[member] = s.scanNode(ctx, &groupScan, node, &ListRequest{Members: members, DiskTimes: s.diskTimes})
-		}
-	})
-	for member := range members.All() {
-		if errors.Is(errs[member], keyscan.ErrSlowNode) {
-			slowMembers = slowMembers.Add(member)
+	if s.agedBudget.Load() <= 0 {
+		for _, index := range window.ListRanges() {
+			s.isPostponed[index].Store(true)
 		}
 	}
-	return slowMembers, cmp.Or(errs[:]...)
-}
-
-// scanNode adds all that node reports, also if it returns that a map change may have hidden some keys.
-func (s *scan) scanNode(ctx context.Context, groupScan *keyscan.GroupScan, node placement.NodeID, request *ListRequest) (mapErr error) {
-	request.DealtBefore = s.addCandidates(nil)
-	err := groupScan.ScanMember(keyscan.SelectAll(), func(remainder keyscan.Span) (keyscan.Position, error) {
-		var reply ListReply
-		request.Span = remainder
-		if err := s.dealer.Call(ctx, node, request, &reply); err != nil {
-			return 0, err
-		}
-		if reply.IsCatchingUp {
-			return 0, errNotReady
-		}
-		request.DealtBefore = s.addCandidates(reply.Candidates)
-		if reply.IsJoining || reply.MapVersion != s.dealer.Map.Version {
-			mapErr = fmt.Errorf("node %v does not vote on all its key ranges of cluster map version %d; the map is changing", node, s.dealer.Map.Version)
-		}
-		return reply.Next, nil
-	})
-	if err != nil {
-		return fmt.Errorf("node %v: %w", node, err)
-	}
-	return mapErr
-}
-
-// addCandidates returns the DealtBefore of the next request.
-func (s *scan) addCandidates(candidates []Candidate) register.Timestamp {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, candidate := range candidates {
-		if candidate.DealtAt < s.cutoff {
-			candidate.Reasons |= ReasonAge
-		}
-		if candidate.DealtAt < s.end {
-			s.backlog.addCandidate(candidate)
-		}
-	}
-	return s.backlog.aged.limitCutoff(s.cutoff)
+	return selected
 }

@@ -30,7 +30,7 @@ func (p *pass) refreshDecidedSecrets(ctx context.Context) {
 	}
 	// The refreshes have decided the writes of which some nodes had only missed the commit.
 	if err := p.checkDecisions(ctx); err != nil {
-		p.updateReport(func(report *Report) { report.FailedScanCount, report.LastError = 1, err.Error() })
+		p.recordScanFailure(err)
 	} else {
 		p.refreshDueSecrets(ctx)
 	}

@@ -23,7 +23,7 @@ func (n *node) createRebuildService(credentials *identity.Credentials) {
 func (n *node) getLosses(keyLimit int) rebuild.Losses {
 	repairs := n.scheduler.GetStatistics()
 	return rebuild.Losses{
-		StripeCount: uint64(repairs.UndecodableCount), IsScanComplete: repairs.IsScanComplete,
+		StripeCount: uint64(repairs.UndecodableCount + repairs.UndecodableRetainedCount), IsScanComplete: repairs.IsScanComplete,
 		ItemCount: uint64(n.store.Count(replica.TableItems)), Keys: n.scheduler.ListUndecodableKeys(keyLimit),
 	}
 }

@@ -149,7 +149,7 @@ func TestRewriteCoversEveryVersionWithASecret(t *testing.T) {
 		}))
 		c.declareWriterKey(writerKeyFileName)
 		ring := c.loadWriterKeys()
-		options := keyadmin.ScanOptions{RewriteRing: ring, Concurrency: 1}
+		options := keyadmin.ScanOptions{RewriteRing: ring}
 		usage, err := keyadmin.ScanValues(t.Context(), c.openClient(""), options)
 		require.NoError(t, err)
 		require.Equal(t, map[string]int{ring.GetActiveID().String(): 3}, usage.ValueCounts)

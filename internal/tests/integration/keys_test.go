@@ -268,7 +268,7 @@ func TestRewriteKeepsConcurrentChanges(t *testing.T) {
 		vault.changes.Store("deleted", func() error { return vault.Delete(t.Context(), "deleted") })
 		vault.changes.Store("overwritten", func() error { _, err := vault.Put(t.Context(), "overwritten", []byte{4}); return err })
 
-		usage, err := keyadmin.ScanValues(t.Context(), vault, keyadmin.ScanOptions{RewriteRing: ring, Concurrency: 2})
+		usage, err := keyadmin.ScanValues(t.Context(), vault, keyadmin.ScanOptions{RewriteRing: ring})
 		if err != nil || len(usage.ValueCounts) != 1 || usage.ValueCounts[newID.String()] != 3 {
 			t.Errorf("usage is %+v with error %v, expected 3 values with the deleted one, all under key %v", usage, err, newID)
 		}

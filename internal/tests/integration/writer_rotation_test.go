@@ -22,7 +22,7 @@ func (c *cluster) activateNewWriterKey() (*writerkey.Ring, writerkey.KeyID) {
 
 func (c *cluster) scanWriterKeys(vault keyadmin.Vault, rewriteRing *writerkey.Ring) (usage *keyadmin.WriterKeyUsage) {
 	waitUntil(c.t, "the scan succeeds", func() (err error) {
-		usage, err = keyadmin.ScanValues(c.t.Context(), vault, keyadmin.ScanOptions{RewriteRing: rewriteRing, Concurrency: 2})
+		usage, err = keyadmin.ScanValues(c.t.Context(), vault, keyadmin.ScanOptions{RewriteRing: rewriteRing})
 		return err
 	})
 	return usage
