@@ -131,19 +131,6 @@ func (c *Client) Replace(ctx context.Context, path string, value []byte, expecte
 	return c.PutIf(ctx, path, value, Condition{Version: expectedVersion, State: StateReadable})
 }
 
-// PutImported is [Client.Put] for a copy from another store, which keeps the number and the creation time in
-// original. It returns a [*ConflictError] unless that number exceeds the latest version of path.
-func (c *Client) PutImported(ctx context.Context, path string, value []byte, original Metadata) (Metadata, error) {
-	if original.Version == 0 || original.Version > register.MaxImportedVersion {
-		return Metadata{}, fmt.Errorf("%w: the imported version is %d, expected 1 to %d",
-			ErrInvalidSetting, original.Version, uint64(register.MaxImportedVersion))
-	}
-	return c.runPut(ctx, path, register.Command{
-		Kind: register.CommandPut, ImportedVersion: original.Version,
-		ImportedAt: register.Timestamp(max(original.CreatedAt.UnixMicro(), 0)),
-	}, value, nil)
-}
-
 // runPut gives each attempt a random write ID, which changeID replaces unless it is nil.
 func (c *Client) runPut(
 	ctx context.Context, path string, command register.Command, value []byte,

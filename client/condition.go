@@ -7,6 +7,9 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 )
 
+// MaxImportedVersion bounds the number that [Client.PutImported] keeps.
+const MaxImportedVersion uint64 = register.MaxImportedVersion
+
 // RequiredState is the part of a [Condition] that the version cannot express, because delete,
 // undelete, destroy and purge all keep the version.
 type RequiredState uint8
@@ -33,10 +36,30 @@ type Condition struct {
 // PutIf is [Client.Put] if path meets condition. Otherwise it returns a [*ConflictError].
 // Once it has succeeded, no write of path that had returned [ErrIndeterminate] before the call takes effect later.
 func (c *Client) PutIf(ctx context.Context, path string, value []byte, condition Condition) (Metadata, error) {
+	return c.runConditionalPut(ctx, path, value, register.Command{}, condition)
+}
+
+// PutImported is [Client.PutIf] for a copy from another store, which keeps the number and the creation time in
+// original. It also returns a [*ConflictError] unless that number exceeds the latest version of path.
+func (c *Client) PutImported(
+	ctx context.Context, path string, value []byte, original Metadata, condition Condition,
+) (Metadata, error) {
+	if original.Version == 0 || original.Version > MaxImportedVersion {
+		return Metadata{}, fmt.Errorf("%w: the imported version is %d, expected 1 to %d",
+			ErrInvalidSetting, original.Version, MaxImportedVersion)
+	}
+	return c.runConditionalPut(ctx, path, value, register.Command{
+		ImportedVersion: original.Version, ImportedAt: register.Timestamp(max(original.CreatedAt.UnixMicro(), 0)),
+	}, condition)
+}
+
+func (c *Client) runConditionalPut(
+	ctx context.Context, path string, value []byte, command register.Command, condition Condition,
+) (Metadata, error) {
 	if condition.State > StatePurgedAsUnwritten {
 		return Metadata{}, fmt.Errorf("condition state is %d, expected at most %d", condition.State, StatePurgedAsUnwritten)
 	}
-	return c.runPut(ctx, path, register.Command{
-		Kind: register.CommandPut, HasCondition: true, ExpectedVersion: condition.Version, RequiredState: register.RequiredState(condition.State),
-	}, value, nil)
+	command.Kind, command.HasCondition, command.ExpectedVersion = register.CommandPut, true, condition.Version
+	command.RequiredState = register.RequiredState(condition.State)
+	return c.runPut(ctx, path, command, value, nil)
 }

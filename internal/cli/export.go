@@ -19,7 +19,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/embedded"
-	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 )
 
 // The defaults of --max-age suit a daily full backup, and an increment every 15 minutes.
@@ -164,10 +163,9 @@ func (r *exportRun) writeFile(output io.Writer) (err error) {
 }
 
 func (r *exportRun) writeDirectory(directory string) error {
-	vault := embedded.ExtendClient(r.vault.vault)
 	exporter := migrate.DirectoryExporter{
-		Limits: r.Limits, Store: r.vault, RunLister: vault.RunLister, Recipients: r.recipients, Shard: r.shard,
-		ClusterID:         string(writerkey.NewClusterID(vault.GetCoordinator().GetMap().Get().Salt)),
+		Limits: r.Limits, Store: r.vault, RunLister: embedded.ExtendClient(r.vault.vault).RunLister,
+		ClusterID: r.vault.getClusterID(), Recipients: r.recipients, Shard: r.shard,
 		PreviousDirectory: r.previousDirectory, OnProgress: r.progress.printJobProgress, OnUnreadable: r.onUnreadable,
 	}
 	result, err := exporter.WriteDirectory(r.command.Context(), directory)

@@ -20,16 +20,16 @@ import (
 
 type importFlags struct {
 	migrationFlags
-	csv                                             migrate.CSVOptions
-	identityFiles                                   []string
-	vaultLocation, stateFile                        string
-	targetDirectory                                 string
-	selection                                       migrate.Selection
-	droppedMetadata                                 []string
-	shouldOverwrite, shouldRestore, allowsPlaintext bool
-	asOf                                            string
-	shouldRestoreDestroyed                          bool
-	isDryRun, isCheck                               bool
+	csv                                                     migrate.CSVOptions
+	identityFiles                                           []string
+	vaultLocation, stateFile                                string
+	targetDirectory                                         string
+	selection                                               migrate.Selection
+	droppedMetadata                                         []string
+	shouldOverwrite, shouldRestore, allowsPlaintext         bool
+	asOf                                                    string
+	shouldRestoreDestroyed, keepsVersions, mirrorsDeletions bool
+	isDryRun, isCheck                                       bool
 }
 
 func newImportCommand() *cobra.Command {
@@ -70,6 +70,10 @@ func newImportCommand() *cobra.Command {
 	set.BoolVar(&flags.shouldRestore, "restore-deleted", false, "bring back secrets that were deleted in the cluster")
 	set.BoolVar(&flags.shouldRestoreDestroyed, "restore-destroyed", false,
 		"bring back secrets of a backup directory that a later backup or the cluster shows as destroyed")
+	set.BoolVar(&flags.keepsVersions, "keep-versions", false,
+		"keep the numbers and creation times of the source's versions, and copy Vault's earlier versions")
+	set.BoolVar(&flags.mirrorsDeletions, "mirror-deletions", false,
+		"soft-delete the secrets that Vault lacks, or that a backup directory shows as deleted")
 	set.StringVar(&flags.asOf, "as-of", "",
 		"restore the latest backup directory that finished by this time: RFC 3339, or an age such as 2h")
 	set.StringSliceVar(&flags.droppedMetadata, "drop-metadata", nil,
@@ -79,13 +83,14 @@ func newImportCommand() *cobra.Command {
 	set.StringVar(&flags.vaultLocation, "from-vault", "", "KV version 2 mount to read, optionally with a directory")
 	addIdentityFlag(command, &flags.identityFiles, "the age private key of a backup or another encrypted file")
 	set.StringVar(&flags.stateFile, "state", "", "file that records the progress, from which the same command resumes; removed on success")
-	set.BoolVar(&flags.shouldOverwrite, "overwrite", false, "replace existing secrets that differ or are unreadable, irreversibly")
+	set.BoolVar(&flags.shouldOverwrite, "overwrite", false, "replace existing secrets that differ or are unreadable")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "list what the import would do to each path, and write nothing")
 	set.StringVar(&flags.csv.PathColumn, "path-column", "path", "CSV column of the path")
 	set.StringVar(&flags.csv.ValueColumn, "value-column", "", "CSV column of the secret; other columns are then ignored")
 	set.StringVar(&flags.csv.ValueEncoding, "value-encoding", "", "encoding of the CSV secrets: text, base64 or json; the default follows the column's name, or is text")
 	set.StringVar(&flags.csv.QuotedCRLF, "quoted-crlf", "", "what CR LF in a quoted CSV secret means: keep (both bytes) or lf")
 	command.MarkFlagsMutuallyExclusive("prefix", "into")
+	command.MarkFlagsMutuallyExclusive("mirror-deletions", "state")
 	command.MarkFlagsMutuallyExclusive("dry-run", "check")
 	return command
 }
@@ -127,6 +132,8 @@ func (f *importFlags) openSource(command *cobra.Command, arguments []string) (*i
 		return f.openChainSource(command, arguments)
 	case command.Flags().Changed("as-of") || f.shouldRestoreDestroyed:
 		return nil, errors.New("--as-of and --restore-destroyed need backup directories")
+	case f.mirrorsDeletions && f.vaultLocation == "":
+		return nil, errors.New("--mirror-deletions needs backup directories or --from-vault")
 	case f.vaultLocation != "":
 		if err := f.csv.CheckUnused(); err != nil {
 			return nil, err
@@ -152,7 +159,8 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 	importer := &migrate.Importer{
 		Limits: f.Limits, Prefix: f.targetDirectory, MayPrefixSelect: f.prefix != "",
 		ShouldOverwrite: f.shouldOverwrite, ShouldRestore: f.shouldRestore,
-		ShouldRestoreDestroyed: f.shouldRestoreDestroyed,
+		ShouldRestoreDestroyed: f.shouldRestoreDestroyed, KeepsVersions: f.keepsVersions,
+		MirrorsDeletions: f.mirrorsDeletions,
 		OnFailure: func(failure *migrate.RecordError) {
 			if fmt.Fprintln(command.ErrOrStderr(), failure); errors.Is(failure, client.ErrPermissionDenied) {
 				deniedCount++
@@ -239,15 +247,18 @@ func (f *importFlags) writeSecrets(
 	}
 	defer func() { err = errors.Join(err, vault.Close()) }()
 	defer f.startThrottle(vault)()
-	importer.Throttle = f.Throttle
+	importer.Throttle, importer.IsSourceCluster = f.Throttle, source.clusterID == vault.getClusterID()
+	if f.mirrorsDeletions && source.vault != nil {
+		source.readRecords = source.vault.NewMirrorSource(vault, f.targetDirectory)
+	}
 	report := &importReport{
 		output: command.OutOrStdout(), isJSON: f.isJSON, isDryRun: f.isDryRun, omitsDeletions: source.hasAllDeletions,
 	}
 	if importer.OnResult = report.printResult; f.isDryRun {
-		importer.CheckDryRunWrite = func(path string) error {
-			if vault.peer.GetPermissions(path)&access.Write == 0 {
-				return fmt.Errorf("%w: the certificate of %v lacks the right to write", client.ErrPermissionDenied,
-					vault.peer)
+		importer.CheckDryRunWrite = func(path string, required access.Permission) error {
+			if vault.peer.GetPermissions(path)&required == 0 {
+				return fmt.Errorf("%w: the certificate of %v lacks the right to %v", client.ErrPermissionDenied,
+					vault.peer, required)
 			}
 			return nil
 		}

@@ -25,6 +25,7 @@ type importReport struct {
 // notableActions are named outside a dry run too. Conflicts go to standard error.
 var notableActions = []migrate.Action{
 	migrate.ActionRestore, migrate.ActionDeletedInSource, migrate.ActionDeletedOnlyInSource, migrate.ActionDestroyedLater,
+	migrate.ActionDelete,
 }
 
 func (r *importReport) printResult(result migrate.Result) error {
@@ -68,7 +69,7 @@ func (r *importReport) printSummary(counts migrate.ImportCounts, elapsedTime tim
 		name  string
 	}{
 		{counts.Overwritten, "overwritten"}, {counts.Restored, "restored after deletion"},
-		{counts.Unchanged, "unchanged"},
+		{counts.Configured, "with new settings"}, {counts.Mirrored, "deleted"}, {counts.Unchanged, "unchanged"},
 		{counts.Resumed, "finished earlier"}, {counts.Deleted, "deleted in the source"},
 		{counts.Destroyed, "destroyed since the backup"},
 		{counts.Conflicting, "conflicting"}, {counts.Unreadable, "unreadable in the cluster"},

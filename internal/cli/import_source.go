@@ -25,6 +25,8 @@ type importSource struct {
 	isValidatedFirst bool
 	// hasAllDeletions is true if the source has a record for every path that was ever deleted.
 	hasAllDeletions bool
+	// clusterID is empty unless the source is a chain.
+	clusterID string
 	// files are closed after the import.
 	files []io.Closer
 	// vault is nil unless the source is a server.
@@ -62,7 +64,7 @@ func (f *importFlags) openChainSource(command *cobra.Command, directories []stri
 	// Only a pass over the records finds a wrong --select, an ambiguous --prefix, or a path that --into makes invalid.
 	return &importSource{
 		readRecords: chain.ReadRecords, description: chain.GetDescription(), hasAllDeletions: true,
-		isValidatedFirst: len(f.selection) > 0 || f.targetDirectory != "",
+		clusterID: chain.GetClusterID(), isValidatedFirst: len(f.selection) > 0 || f.targetDirectory != "",
 	}, nil
 }
 
@@ -127,6 +129,7 @@ func (f *importFlags) openVaultSource(command *cobra.Command) (*importSource, er
 		Limits: f.Limits, Location: f.vaultLocation,
 		Address: os.Getenv("VAULT_ADDR"), Token: os.Getenv("VAULT_TOKEN"), Namespace: os.Getenv("VAULT_NAMESPACE"),
 		AllowsPlaintext: f.allowsPlaintext, Selection: f.selection, Shard: f.shard, DroppedMetadata: f.droppedMetadata,
+		KeepsVersions: f.keepsVersions,
 		OnThrottle: func(rate float64) {
 			fmt.Fprintf(command.ErrOrStderr(),
 				"the rate limit of the Vault server blocked the import; continuing at %.1f requests/s\n", rate)

@@ -9,6 +9,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/admin/migrate"
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/embedded"
+	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 )
 
 const (
@@ -54,4 +55,8 @@ func (f *migrationFlags) validateLimits() error {
 func (f *migrationFlags) startThrottle(vault *bulkClient) (stop func()) {
 	f.Throttle, stop = bulk.StartThrottle(embedded.GetCoordinator(vault.vault), f.loadLimits)
 	return stop
+}
+
+func (c *bulkClient) getClusterID() string {
+	return string(writerkey.NewClusterID(embedded.GetCoordinator(c.vault).GetMap().Get().Salt))
 }

@@ -11,7 +11,9 @@ import (
 // of the paths, and a trailer. The trailer marks the end of a backup that was decrypted beforehand.
 const (
 	backupHeaderPrefix = `{"format":"sharevault-backup",`
-	backupHeader       = backupHeaderPrefix + `"format_version":2}`
+	backupHeader       = backupHeaderPrefix + `"format_version":3}`
+	// backupHeaderV2 starts a backup whose records have no settings.
+	backupHeaderV2 = backupHeaderPrefix + `"format_version":2}`
 	// backupHeaderV1 starts a backup that has no trailer.
 	backupHeaderV1      = backupHeaderPrefix + `"format_version":1}`
 	backupTrailerPrefix = backupHeaderPrefix + `"secret_count":`
@@ -32,29 +34,31 @@ func formatBackupTrailer(secretCount int) string {
 type backupFraming struct {
 	refusesHeader  bool
 	expectsTrailer bool
-	recordCount    int
+	// hasSettings is true within a backup, if a record without settings stands for their defaults.
+	hasSettings bool
+	recordCount int
 }
 
 // addMarker takes a line that starts with backupHeaderPrefix.
 func (f *backupFraming) addMarker(line string) error {
 	switch {
-	case line == backupHeader || line == backupHeaderV1:
+	case line == backupHeader || line == backupHeaderV2 || line == backupHeaderV1:
 		if f.refusesHeader {
 			return errUnverifiedBackup
 		}
 		err := f.checkEnd()
-		*f = backupFraming{expectsTrailer: line == backupHeader}
+		*f = backupFraming{expectsTrailer: line != backupHeaderV1, hasSettings: line == backupHeader}
 		return err
 	case strings.HasPrefix(line, fmt.Sprintf(`%s"format_version":%d,`, backupHeaderPrefix, segmentFormatVersion)):
 		return errors.New("the file is one segment of a backup; import its directory")
 	case !strings.HasPrefix(line, backupTrailerPrefix):
-		return errors.New("the backup is damaged, or has another format version than 1 or 2")
+		return errors.New("the backup is damaged, or has another format version than 1 to 3")
 	case !f.expectsTrailer:
 		return errors.New("the backup is damaged: it has a last line, but lacks its first line")
 	case line != formatBackupTrailer(f.recordCount):
 		return fmt.Errorf(`the backup is truncated or damaged: it has %d records, which differs from its "secret_count"`, f.recordCount)
 	}
-	f.expectsTrailer = false
+	f.expectsTrailer, f.hasSettings = false, false
 	return nil
 }
 

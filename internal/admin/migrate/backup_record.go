@@ -15,29 +15,29 @@ type backupRecord struct {
 	Version     uint64    `json:"version"`
 	CreatedTime time.Time `json:"created_time,omitzero"`
 	Value       []byte    `json:"value_base64,omitempty"`
-	IsDeleted   bool      `json:"deleted,omitempty"`
-	// DestroyedVersion is the highest version that is known to be destroyed, or 0.
-	DestroyedVersion uint64 `json:"destroyed_version,omitempty"`
+	// IsDeleted is also true for a path that has only settings.
+	IsDeleted bool `json:"deleted,omitempty"`
 	// IsUnreadable is true if the export has skipped the path.
 	IsUnreadable bool `json:"unreadable,omitempty"`
+	pathSettings
+	destruction
 }
 
-// readBackupRecord returns nil for a path that was never written.
+// readBackupRecord returns nil for a path that was never written or configured.
 func readBackupRecord(ctx context.Context, store Store, path string) (*backupRecord, error) {
-	secret, err := store.Get(ctx, path)
+	secret, history, err := store.GetWithHistory(ctx, path)
 	deleted, isDeleted := errors.AsType[*client.DeletedError](err)
+	record := &backupRecord{
+		Path: path, Version: secret.Version, CreatedTime: secret.CreatedAt, Value: secret.Value, IsDeleted: err != nil,
+		pathSettings: newPathSettings(history.Settings), destruction: newDestruction(history, deleted),
+	}
 	switch {
-	case err == nil:
-		return &backupRecord{Path: path, Version: secret.Version, CreatedTime: secret.CreatedAt, Value: secret.Value}, nil
 	case isDeleted:
-		record := &backupRecord{Path: path, Version: deleted.Version, IsDeleted: true}
-		if deleted.Kind != client.DeletionSoft {
-			record.DestroyedVersion = deleted.Version
-		}
-		return record, nil
-	case errors.Is(err, client.ErrNotFound):
+		record.Version = deleted.Version
+	case errors.Is(err, client.ErrNotFound) && history.Settings.Revision == 0:
 		return nil, nil
-	default:
+	case err != nil && !errors.Is(err, client.ErrNotFound):
 		return nil, fmt.Errorf("read %q: %w", path, err)
 	}
+	return record, nil
 }

@@ -53,10 +53,9 @@ type Chain struct {
 	options ChainOptions
 	// Restored is the backup whose state ReadRecords returns.
 	Restored *Backup
-	// destroyedVersions holds the highest destroyed version of each path in any of the backups. Versions
-	// order the states of a path without a clock.
-	destroyedVersions map[pathDigest]uint64
-	mutex             sync.Mutex
+	// destructions holds what any of the backups shows as destroyed. Versions order the states of a path without a clock.
+	destructions map[pathDigest]destruction
+	mutex        sync.Mutex
 }
 
 // OpenChain reads every backup in directories to its end. Each is a backup, or holds backups.
@@ -69,7 +68,7 @@ func OpenChain(ctx context.Context, directories []string, options ChainOptions) 
 	if err != nil {
 		return nil, err
 	}
-	chain := &Chain{options: options, destroyedVersions: map[pathDigest]uint64{}}
+	chain := &Chain{options: options, destructions: map[pathDigest]destruction{}}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, backup := range backups {
@@ -159,7 +158,7 @@ func (c *Chain) verifyFile(ctx context.Context, file *chainFile, segment int) (e
 		return context.Cause(ctx)
 	}
 	file.segmentFile, err = readSegment(file.name, segment, c.options.Identities, func(line []byte) error {
-		// Only a member can have these bytes, because a quote in a string is escaped.
+		// The search saves decoding the other records.
 		if c.options.RestoresDestroyed || !bytes.Contains(line, []byte(`,"destroyed_version":`)) {
 			return context.Cause(ctx)
 		}
@@ -168,7 +167,7 @@ func (c *Chain) verifyFile(ctx context.Context, file *chainFile, segment int) (e
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		digest := hashPath(record.Path)
-		c.destroyedVersions[digest] = max(c.destroyedVersions[digest], record.DestroyedVersion)
+		c.destructions[digest] = c.destructions[digest].addDestruction(record.destruction)
 		return err
 	})
 	return err
@@ -266,6 +265,9 @@ func selectBackup(backups []*Backup, asOf time.Time) (*Backup, error) {
 	candidates = slices.DeleteFunc(candidates, func(backup *Backup) bool { return hasSuccessor[backup] })
 	return slices.MaxFunc(candidates, compareTimes), nil
 }
+
+// GetClusterID returns the ID of the cluster that was backed up.
+func (c *Chain) GetClusterID() string { return c.Restored.files[0].header.Cluster }
 
 // GetDescription identifies the records of c in a state file.
 func (c *Chain) GetDescription() string {

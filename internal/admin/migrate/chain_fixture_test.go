@@ -71,11 +71,11 @@ func (c *mockCluster) applyChanges(changes ...string) {
 	}
 }
 
-func (c *mockCluster) Get(ctx context.Context, path string) (client.Secret, error) {
+func (c *mockCluster) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
 	if _, isUnreadable := c.unreadablePaths.Load(path); isUnreadable {
-		return client.Secret{}, client.ErrUnavailable
+		return client.Secret{}, client.History{}, client.ErrUnavailable
 	}
-	return c.MemoryStore.Get(ctx, path)
+	return c.MemoryStore.GetWithHistory(ctx, path)
 }
 
 func (c *mockCluster) GetCommitHashes(bucket uint16) (hashes []uint64, _ []placement.KeyID) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+
+	"github.com/wayward-custody/sharevault/client"
 )
 
 var errSkippedByExport = fmt.Errorf("%w: the export skipped it, so only an earlier version can be restored",
@@ -55,13 +57,17 @@ func (c *Chain) readFile(file *chainFile, visitLine func([]byte) error) error {
 }
 
 func (c *Chain) convertRecord(stored *backupRecord, digest pathDigest) Record {
-	record := Record{Path: stored.Path, Value: stored.Value, isExported: true, isFromChain: true}
-	switch destroyedVersion := c.destroyedVersions[digest]; {
+	settings, err := stored.convertToChange()
+	record := Record{
+		Path: stored.Path, Value: stored.Value, Err: err, isExported: true, isFromChain: true,
+		original: client.Metadata{Version: stored.Version, CreatedAt: stored.CreatedTime}, settings: fillDefaults(settings),
+	}
+	switch {
 	case stored.IsUnreadable:
 		record.Err = errSkippedByExport
 	case stored.IsDeleted:
 		record.isDeleted = true
-	case stored.Version <= destroyedVersion:
+	case c.destructions[digest].includesVersion(stored.Version):
 		clear(stored.Value)
 		record.Value, record.isDestroyed = nil, true
 	}

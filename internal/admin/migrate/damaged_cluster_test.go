@@ -30,6 +30,11 @@ func (s lostSecretStore) Get(ctx context.Context, path string) (client.Secret, e
 	return secret, err
 }
 
+func (s lostSecretStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
+	secret, err := s.Get(ctx, path)
+	return secret, client.History{}, err
+}
+
 func TestImportReplacesALostSecretOnlyWithOverwrite(t *testing.T) {
 	for _, cause := range []error{client.ErrUnavailable, errors.Join(client.ErrUnavailable, client.ErrUnauthenticated)} {
 		for _, start := range []Position{{}, {RecordCount: 2, LastPath: "a/00001"}} {

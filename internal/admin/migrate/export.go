@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"filippo.io/age"
 
@@ -79,9 +80,15 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 }
 
 func (e *Exporter) listPaths(ctx context.Context, emit func(client.ScannedPath) error) error {
-	options := client.ListOptions{Prefix: e.Prefix, Limit: client.MaxListLimit, IsRecursive: true}
+	return listPaths(ctx, e.Store, e.Prefix, e.RetryTimeout, emit)
+}
+
+func listPaths(
+	ctx context.Context, store Store, prefix string, retryTimeout time.Duration, emit func(client.ScannedPath) error,
+) error {
+	options := client.ListOptions{Prefix: prefix, Limit: client.MaxListLimit, IsRecursive: true}
 	for {
-		page, err := retryOperation(ctx, e.RetryTimeout, func() (client.Page, error) { return e.Store.List(ctx, options) })
+		page, err := retryOperation(ctx, retryTimeout, func() (client.Page, error) { return store.List(ctx, options) })
 		if err != nil {
 			return err
 		}
@@ -145,6 +152,7 @@ func (e *Exporter) encodeSecret(ctx context.Context, scanned client.ScannedPath)
 		return encodedSecret{readErr: cmp.Or(err, client.ErrNotFound)}, nil
 	}
 	defer clear(record.Value)
+	record.destruction = destruction{}
 	line, err := json.Marshal(record)
 	return encodedSecret{line: line}, err
 }

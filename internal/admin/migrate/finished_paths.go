@@ -91,6 +91,11 @@ func (l *finishedPathLog) containsDigest(digest pathDigest) bool {
 // containsPath reports whether an earlier run has called addPath for path.
 func (l *finishedPathLog) containsPath(path string) bool { return l.containsDigest(hashPath(path)) }
 
+// mayBeFinished reports whether an earlier run has finished path, or has started to write it.
+func (l *finishedPathLog) mayBeFinished(path string) bool {
+	return l.containsPath(path) || l.containsDigest(hashWriteStart(path))
+}
+
 // isLaterChange reports whether the state of path that condition names is later than an earlier run's import of it.
 func (l *finishedPathLog) isLaterChange(path string, condition client.Condition) bool {
 	return l.containsPath(path) || l.containsDigest(hashWriteStart(path)) && !l.containsDigest(hashCondition(path, condition))

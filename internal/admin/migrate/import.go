@@ -1,12 +1,14 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
 )
 
@@ -37,6 +39,9 @@ type ImportCounts struct {
 	Created     int `json:"created"`
 	Overwritten int `json:"overwritten"`
 	Restored    int `json:"restored"`
+	// Configured records have changed only settings, and Mirrored ones have deleted a secret.
+	Configured int `json:"configured"`
+	Mirrored   int `json:"deleted"`
 	// Unchanged records equal the existing secret.
 	Unchanged int `json:"unchanged"`
 	// Deleted records are paths whose latest version the source has deleted.
@@ -59,7 +64,7 @@ func (c ImportCounts) GetFailedCount() int {
 // GetValidCount returns the number of records that are not invalid.
 func (c ImportCounts) GetValidCount() int {
 	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.Destroyed +
-		c.GetFailedCount() - c.Invalid
+		c.Configured + c.Mirrored + c.GetFailedCount() - c.Invalid
 }
 
 // Importer copies the records of a source to a cluster.
@@ -74,10 +79,16 @@ type Importer struct {
 	ShouldOverwrite, ShouldRestore bool
 	// ShouldRestoreDestroyed permits a record of a backup directory to replace a deletion that is not soft.
 	ShouldRestoreDestroyed bool
+	// IsSourceCluster is true if Store is the cluster of a backup directory, and so numbers its versions alike.
+	IsSourceCluster bool
+	// KeepsVersions writes each version under its number in the source.
+	KeepsVersions bool
+	// MirrorsDeletions soft-deletes each secret that the source has deleted. It excludes State.
+	MirrorsDeletions bool
 	// State, if set, records each finished path and each write, so that no later run replaces a change that follows them.
 	State *StateFile
 	// CheckDryRunWrite, if set, makes the import a dry run. It takes the place of each write.
-	CheckDryRunWrite func(path string) error
+	CheckDryRunWrite func(path string, required access.Permission) error
 	// OnResult, if set, receives the result of each valid record, in order. An error stops the import.
 	OnResult func(Result) error
 	// OnFailure receives each record that is not imported, in order.
@@ -97,6 +108,9 @@ const (
 	// ActionRestore brings back a secret that was deleted in the cluster.
 	ActionRestore   Action = "restore"
 	ActionUnchanged Action = "unchanged"
+	// ActionConfigure changes only the settings of a path, and ActionDelete mirrors a deletion.
+	ActionConfigure Action = "configure"
+	ActionDelete    Action = "delete"
 	// ActionKeepDifferent and ActionKeepDeleted are conflicts.
 	ActionKeepDifferent Action = "keep-different"
 	ActionKeepDeleted   Action = "keep-deleted"
@@ -141,7 +155,7 @@ func (i *Importer) checkRecords(source Source) Source {
 				record.Err = validatePath(i.Prefix + record.Path)
 			}
 			if record.Err == nil && record.fetchValue == nil && !record.isDeleted && !record.isDestroyed {
-				record.Err = client.ValidateValue(record.Value)
+				record.Err = cmp.Or(client.ValidateValue(record.Value), i.checkVersion(&record))
 			}
 			if record.Err == nil && record.Line > 0 {
 				digest := hashPath(record.Path)
@@ -154,6 +168,14 @@ func (i *Importer) checkRecords(source Source) Source {
 			return emit(record)
 		})
 	}
+}
+
+func (i *Importer) checkVersion(record *Record) error {
+	version := record.original.Version
+	if i.KeepsVersions && record.Value != nil && (version == 0 || version > client.MaxImportedVersion) {
+		return fmt.Errorf("--keep-versions needs a version from 1 to %d, which the record lacks", client.MaxImportedVersion)
+	}
+	return nil
 }
 
 func newInvalidRecordError(record *Record) *RecordError {
@@ -169,7 +191,7 @@ func (i *Importer) ValidateSource(ctx context.Context, source Source) (recordCou
 	err = runPipeline(ctx, i.Concurrency, func(ctx context.Context, emit func(Record) error) error {
 		return i.checkRecords(source)(ctx, Position{}, emit)
 	}, i.fetchRecord, func(record Record) error {
-		clear(record.Value)
+		record.clearValues()
 		if recordCount++; record.Err != nil {
 			invalidCount++
 			i.OnFailure(newInvalidRecordError(&record))
@@ -234,6 +256,10 @@ func (c *ImportCounts) addResult(result importResult) {
 		c.Overwritten++
 	case result.Action == ActionRestore:
 		c.Restored++
+	case result.Action == ActionConfigure:
+		c.Configured++
+	case result.Action == ActionDelete:
+		c.Mirrored++
 	case result.Action == ActionUnchanged:
 		c.Unchanged++
 	case result.Action == ActionDeletedInSource, result.Action == ActionDeletedOnlyInSource:
@@ -258,8 +284,8 @@ func (i *Importer) fetchRecord(ctx context.Context, record Record) (Record, erro
 	if record.Err != nil || record.fetchValue == nil {
 		return record, nil
 	}
-	fetched, err := record.fetchValue(ctx)
-	record.Value, record.losses, record.Err = fetched.value, fetched.losses, err
+	err := record.fetchValue(ctx, &record)
+	record.Err = cmp.Or(err, i.checkVersion(&record))
 	if errors.Is(record.Err, client.ErrUnavailable) {
 		return record, newInvalidRecordError(&record)
 	}
@@ -268,7 +294,7 @@ func (i *Importer) fetchRecord(ctx context.Context, record Record) (Record, erro
 
 func (i *Importer) importRecord(ctx context.Context, record Record) (importResult, error) {
 	record, err := i.fetchRecord(ctx, record)
-	defer clear(record.Value)
+	defer record.clearValues()
 	switch {
 	case err != nil:
 		return importResult{}, err
@@ -278,11 +304,10 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return importResult{Result: Result{Path: i.Prefix + record.Path, Action: ActionDestroyedLater},
 			sourcePath: record.Path, isResumed: record.isResumed}, nil
 	}
-	write := secretWrite{Importer: i, path: i.Prefix + record.Path, value: record.Value, action: ActionUnchanged,
-		isResumed: record.isResumed, isFromChain: record.isFromChain}
+	write := secretWrite{Importer: i, path: i.Prefix + record.Path, record: &record, action: ActionUnchanged}
 	operation := write.storeValue
 	if record.Value == nil {
-		operation = write.compareDeletion
+		operation = write.applyDeletion
 	}
 	action, err := retryThrottled(ctx, i.Throttle, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
 	if i.State != nil && err == nil && write.acknowledgedVersion == 0 {

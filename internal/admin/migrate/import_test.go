@@ -178,11 +178,11 @@ func newFilledStore(t *testing.T, count int) *clienttest.MemoryStore {
 // unreadableStore refuses to read one path.
 type unreadableStore struct{ Store }
 
-func (s unreadableStore) Get(ctx context.Context, path string) (client.Secret, error) {
+func (s unreadableStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
 	if path == "a/09000" {
-		return client.Secret{}, client.ErrUnavailable
+		return client.Secret{}, client.History{}, client.ErrUnavailable
 	}
-	return s.Store.Get(ctx, path)
+	return s.Store.GetWithHistory(ctx, path)
 }
 
 func TestBackupRestoresOrIsRefused(t *testing.T) {

@@ -21,11 +21,16 @@ const (
 	textName        = "value"
 	base64Name      = "value_base64"
 	objectName      = "data"
+	versionName     = "version"
 	createdTimeName = "created_time"
 )
 
-// memberNames includes what `get --json` and a backup add for information.
-var memberNames = []string{pathName, textName, base64Name, objectName, "version", createdTimeName}
+// settingNames holds the members of [pathSettings].
+var settingNames = []string{"custom_metadata", "max_versions", "cas_required"}
+
+// memberNames includes what `get --json` and a backup add.
+var memberNames = slices.Concat([]string{pathName, textName, base64Name, objectName, versionName, createdTimeName},
+	settingNames)
 
 // escapePattern matches each escape of a JSON string. A match of 6 bytes is an unpaired surrogate.
 var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
@@ -53,6 +58,9 @@ func readJSONLines(input textInput, refusesBackup bool, emit func(Record) error)
 			record := Record{Line: line, Err: input.validateText(trimmed)}
 			if record.Err == nil {
 				record.Err = record.parseJSON(trimmed)
+			}
+			if framing.hasSettings {
+				record.settings = fillDefaults(record.settings)
 			}
 			if err := emit(record); err != nil {
 				return err
@@ -121,7 +129,19 @@ func (r *Record) parseJSON(text []byte) error {
 		return err
 	}
 	r.isExported = members[createdTimeName] != nil
-	r.Value, err = decodeValue(members)
+	// Only --keep-versions needs these two, and it refuses version 0.
+	_ = json.Unmarshal(members[versionName], &r.original.Version)
+	_ = json.Unmarshal(members[createdTimeName], &r.original.CreatedAt)
+	if r.Value, err = decodeValue(members); err != nil ||
+		!slices.ContainsFunc(settingNames, func(name string) bool { return members[name] != nil }) {
+		return err
+	}
+	var settings pathSettings
+	if json.Unmarshal(text, &settings) != nil {
+		return errors.New("a setting has the wrong type, expected an object of strings in custom_metadata, " +
+			"a number in max_versions and a boolean in cas_required")
+	}
+	r.settings, err = settings.convertToChange()
 	return err
 }
 

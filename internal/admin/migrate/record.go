@@ -32,17 +32,21 @@ type Record struct {
 	isFromChain, isDeleted, isDestroyed bool
 	// isResumed is true if the start position of the import includes the record.
 	isResumed bool
-	// fetchValue, if set, supplies Value and losses. It retries while its server is unavailable.
-	fetchValue func(context.Context) (fetchedValue, error)
-	losses     []string
-}
-
-// fetchedValue is a secret of a server.
-type fetchedValue struct {
-	// value is nil if the source has deleted the secret.
-	value []byte
+	// original is zero unless the source numbers its versions.
+	original client.Metadata
+	// earlierVersions is empty unless the import keeps versions. The oldest comes first.
+	earlierVersions []client.Secret
+	settings        client.SettingsChange
 	// losses describes the metadata that is not imported.
 	losses []string
+	// fetchValue, if set, completes a record from a server, and leaves Value nil if that has deleted the secret.
+	// It retries while the server is unavailable.
+	fetchValue func(context.Context, *Record) error
+}
+
+func (r *Record) clearValues() {
+	clear(r.Value)
+	clearSecrets(r.earlierVersions)
 }
 
 // Position is the end of a prefix of a source's records.

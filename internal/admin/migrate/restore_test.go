@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/tests/clienttest"
 )
 
@@ -26,7 +27,7 @@ func TestDryRunPredictsTheImportAndWritesNothing(t *testing.T) {
 		listResults(t, importer, newTextSource("path,value\nequal,1\nother,2\ndeleted,1\n", FileOptions{}))
 		require.NoError(t, store.Delete(t.Context(), "deleted"))
 		dryRun := importer
-		dryRun.CheckDryRunWrite = func(string) error { return nil }
+		dryRun.CheckDryRunWrite = func(string, access.Permission) error { return nil }
 		predicted := listResults(t, dryRun, source)
 		require.Equal(t, "create new|unchanged equal|"+testCase.expected, strings.Join(predicted[:4], "|"))
 		require.Equal(t, predicted, listResults(t, importer, source))

@@ -3,7 +3,6 @@ package migrate
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
-	"github.com/wayward-custody/sharevault/internal/gateway"
 )
 
 const (
@@ -36,6 +34,8 @@ type VaultOptions struct {
 	Location  string
 	Selection Selection
 	Shard     bulk.Shard
+	// KeepsVersions adds the earlier versions to each record.
+	KeepsVersions bool
 	// DroppedMetadata names the settings whose loss the operator accepts.
 	DroppedMetadata []string
 	// OnThrottle, if set, receives the requests per second after the server has blocked the import.
@@ -91,9 +91,12 @@ func (s *VaultSource) inspectMount(ctx context.Context) error {
 			mount.Options.Version)
 	}
 	s.mount, s.directory, s.mountID = mount.Path, location[len(mount.Path):], mount.UUID
-	s.mountLosses, err = retryOperation(ctx, s.options.RetryTimeout, func() ([]string, error) {
-		return s.checkSettings(ctx, s.mount+"config", versionMetadata{})
+	settings, err := retryOperation(ctx, s.options.RetryTimeout, func() (*vaultSettings, error) {
+		return s.readSettings(ctx, s.mount+"config")
 	})
+	if err == nil && settings != nil {
+		s.mountLosses, err = s.checkLosses(settings, "", settings.IsCASRequired)
+	}
 	if err != nil {
 		return fmt.Errorf("mount %q: %w", s.mount, err)
 	}
@@ -189,10 +192,15 @@ func (w *vaultWalk) readEntry(ctx context.Context, path string) error {
 	case !isInShard(w.shard, path):
 		return nil
 	default:
-		return w.emit(Record{Path: path, fetchValue: func(ctx context.Context) (fetchedValue, error) {
-			return readPath(ctx, w.VaultSource, func() (fetchedValue, error) { return w.readSecret(ctx, path) })
-		}})
+		return w.emit(w.newRecord(path))
 	}
+}
+
+func (s *VaultSource) newRecord(path string) Record {
+	return Record{Path: path, fetchValue: func(ctx context.Context, record *Record) error {
+		_, err := readPath(ctx, s, func() (struct{}, error) { return struct{}{}, s.readSecret(ctx, record) })
+		return err
+	}}
 }
 
 type vaultPage struct {
@@ -219,24 +227,32 @@ func (s *VaultSource) listKeys(ctx context.Context, directory, after string, lim
 	return page, nil
 }
 
-func (s *VaultSource) readSecret(ctx context.Context, path string) (fetched fetchedValue, err error) {
-	var secret struct {
-		Data     json.RawMessage
-		Metadata versionMetadata
+// readSecret changes record only on success.
+func (s *VaultSource) readSecret(ctx context.Context, record *Record) error {
+	secret, metadata, err := s.readVersion(ctx, record.Path, 0)
+	if err != nil || secret.Value == nil {
+		clear(secret.Value)
+		return err
 	}
-	response, err := s.connection.getData(ctx, s.mount+"data/"+path, nil, maxReadSize, &secret)
-	defer clear(secret.Data)
-	if err != nil || !response.isFound {
-		return fetched, err
+	s.probePath.Store(new(s.mount + "data/" + record.Path))
+	fetched := *record
+	settings, err := s.readSettings(ctx, s.mount+"metadata/"+record.Path)
+	if fetched.Value, fetched.original = secret.Value, secret.Metadata; err == nil {
+		err = s.convertSettings(&fetched, settings, metadata)
 	}
-	if fetched.losses, err = s.checkSettings(ctx, s.mount+"metadata/"+path, secret.Metadata); err != nil {
-		return fetched, err
-	}
-	if s.probePath.Store(new(s.mount + "data/" + path)); secret.Metadata.Version > 1 {
+	switch {
+	case err != nil:
+	case s.options.KeepsVersions && settings == nil:
+		err = fmt.Errorf("%w: --keep-versions needs read on %smetadata/", client.ErrPermissionDenied, s.mount)
+	case s.options.KeepsVersions:
+		fetched.earlierVersions, err = s.readEarlierVersions(ctx, record.Path, secret.Version, settings)
+	case secret.Version > 1:
 		s.historyCount.Add(1)
 	}
-	if fetched.value, err = gateway.ConvertObject(secret.Data); err != nil {
-		return fetched, err
+	if err != nil {
+		fetched.clearValues()
+		return err
 	}
-	return fetched, client.ValidateValue(fetched.value)
+	*record = fetched
+	return nil
 }

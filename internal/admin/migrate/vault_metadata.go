@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,63 +12,93 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 )
 
-// Elements of [VaultOptions.DroppedMetadata]: the settings that Vault enforces and a
-// cluster does not.
+// Elements of [VaultOptions.DroppedMetadata].
 const (
-	// MetadataExpiry is a deletion_time of the latest version, or delete_version_after.
+	// MetadataExpiry is a deletion_time of the latest version, or delete_version_after. A cluster has neither.
 	MetadataExpiry = "expiry"
-	// MetadataCASRequired makes Vault refuse a write without check-and-set.
+	// MetadataCASRequired refuses a write without check-and-set. That of a path is imported unless it is dropped.
 	MetadataCASRequired = "cas_required"
 )
 
-// vaultSettings is what a mount's configuration and a secret's metadata have in common.
+// vaultSettings is a mount's configuration, or a secret's metadata.
 type vaultSettings struct {
-	IsCASRequired      bool   `json:"cas_required"`
-	DeleteVersionAfter string `json:"delete_version_after"`
+	IsCASRequired      bool                       `json:"cas_required"`
+	DeleteVersionAfter string                     `json:"delete_version_after"`
+	MaxVersions        int                        `json:"max_versions"`
+	Versions           map[uint64]versionMetadata `json:"versions"`
 }
 
 // versionMetadata accompanies the data of a secret.
 type versionMetadata struct {
 	Version        uint64
+	CreatedTime    time.Time         `json:"created_time"`
 	DeletionTime   string            `json:"deletion_time"`
+	IsDestroyed    bool              `json:"destroyed"`
 	CustomMetadata map[string]string `json:"custom_metadata"`
 }
 
-// checkSettings reads the settings at path. It returns an error for those that the
-// operator has not dropped, and describes the others. version is zero for a mount.
-func (s *VaultSource) checkSettings(
-	ctx context.Context, path string, version versionMetadata,
-) (losses []string, err error) {
-	var settings vaultSettings
-	_, err = s.connection.getData(ctx, path, nil, maxReadSize, &settings)
+// readSettings returns nil if the server does not show the settings at path.
+func (s *VaultSource) readSettings(ctx context.Context, path string) (*vaultSettings, error) {
+	settings := new(vaultSettings)
+	_, err := s.connection.getData(ctx, path, nil, maxReadSize, settings)
 	switch {
 	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, client.ErrInvalidSize):
 		s.uncheckedCount.Add(1)
-	case err != nil && !errors.Is(err, errUnsupportedRequest): // A gateway has no mount configuration.
-		return nil, err
+		return nil, nil
+	case errors.Is(err, errUnsupportedRequest): // A gateway of an earlier release has no mount configuration.
+		return nil, nil
 	}
+	return settings, err
+}
+
+// checkLosses describes the settings that are not imported. It returns an error for those that the operator
+// has not dropped. deletionTime is that of the latest version.
+func (s *VaultSource) checkLosses(
+	settings *vaultSettings, deletionTime string, losesCASRequired bool,
+) (losses []string, err error) {
 	var missingNames []string
 	addLoss := func(name, description string) {
 		if losses = append(losses, description); !slices.Contains(s.options.DroppedMetadata, name) {
 			missingNames = append(missingNames, name)
 		}
 	}
-	if version.DeletionTime != "" {
-		addLoss(MetadataExpiry, fmt.Sprintf("an expiry (deletion_time %.40q)", version.DeletionTime))
+	if deletionTime != "" {
+		addLoss(MetadataExpiry, fmt.Sprintf("an expiry (deletion_time %.40q)", deletionTime))
 	} else if lifetime, _ := time.ParseDuration(settings.DeleteVersionAfter); lifetime > 0 {
 		addLoss(MetadataExpiry, fmt.Sprintf("an expiry of new versions (delete_version_after %v)", lifetime))
 	}
-	if settings.IsCASRequired {
+	if losesCASRequired {
 		addLoss(MetadataCASRequired, MetadataCASRequired)
 	}
 	if len(missingNames) > 0 {
-		return nil, fmt.Errorf("the source has %s, which the cluster does not enforce; "+
-			"accept that with --drop-metadata %s", strings.Join(losses, " and "), strings.Join(missingNames, ","))
-	}
-	if len(version.CustomMetadata) > 0 {
-		losses = append(losses, "custom metadata")
+		return nil, fmt.Errorf("the source has %s, which is not imported; accept that with --drop-metadata %s",
+			strings.Join(losses, " and "), strings.Join(missingNames, ","))
 	}
 	return losses, nil
+}
+
+// convertSettings sets the settings and the losses of record. settings is nil if they are unknown.
+func (s *VaultSource) convertSettings(record *Record, settings *vaultSettings, latest versionMetadata) (err error) {
+	known := cmp.Or(settings, new(vaultSettings))
+	losesCASRequired := known.IsCASRequired && slices.Contains(s.options.DroppedMetadata, MetadataCASRequired)
+	if record.losses, err = s.checkLosses(known, latest.DeletionTime, losesCASRequired); err != nil {
+		return err
+	}
+	if settings != nil {
+		record.settings.MaxVersions = new(min(max(settings.MaxVersions, 0), client.MaxVersionLimit))
+	}
+	if settings != nil && !losesCASRequired {
+		record.settings.RequiresCAS = &settings.IsCASRequired
+	}
+	if known.MaxVersions > client.MaxVersionLimit {
+		record.losses = append(record.losses, fmt.Sprintf("max_versions above %d", client.MaxVersionLimit))
+	}
+	if labels, err := client.NewCustomMetadata(latest.CustomMetadata); err == nil {
+		record.settings.CustomMetadata = &labels
+	} else {
+		record.losses = append(record.losses, "custom metadata")
+	}
+	return nil
 }
 
 // ListWarnings describes the losses of the reads so far that belong to no single path.
@@ -77,12 +108,12 @@ func (s *VaultSource) ListWarnings() (warnings []string) {
 	}
 	if count := s.uncheckedCount.Load(); count > 0 {
 		warnings = append(warnings, fmt.Sprintf("%d reads of %sconfig and %smetadata/* were refused, "+
-			"so cas_required and delete_version_after are unchecked there; grant read to VAULT_TOKEN", count,
+			"so the settings are unchecked there; grant read to VAULT_TOKEN", count,
 			s.mount, s.mount))
 	}
 	if count := s.historyCount.Load(); count > 0 {
 		warnings = append(warnings, fmt.Sprintf("%d secrets are above version 1 in the source; "+
-			"their version numbers and earlier versions are not imported", count))
+			"only --keep-versions imports their numbers and earlier versions", count))
 	}
 	if s.hasPageLimit.Load() {
 		warnings = append(warnings, "the policy of VAULT_TOKEN limits the size of a page; "+

@@ -27,7 +27,7 @@ func (p *faultyProxy) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestVaultImportRetriesTheAnswersOfAProxy(t *testing.T) {
-	vault := &mockVault{paths: []string{"a/1", "b/1", "c"}, members: map[string]object{"metadata/c": {"cas_required": true}}}
+	vault := &mockVault{paths: []string{"a/1", "b/1", "c"}, members: map[string]object{"metadata/c": {"delete_version_after": "1h"}}}
 	for _, path := range []string{"metadata/b/", "data/b/1", "metadata/c"} {
 		for _, status := range []int{http.StatusOK, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed} {
 			for _, body := range []string{`{"message":"no route"}`, `{"data":null,"errors":null}`, `null`, `<html>`} {
@@ -35,7 +35,7 @@ func TestVaultImportRetriesTheAnswersOfAProxy(t *testing.T) {
 					source, err := vault.openSource(t, VaultOptions{})
 					require.NoError(t, err)
 					source.connection.httpClient.Transport = &faultyProxy{vault: vault, path: path, status: status, body: body}
-					require.Regexp(t, `^create a/1\|create b/1\|"c": .*cas_required$`,
+					require.Regexp(t, `^create a/1\|create b/1\|"c": .*expiry$`,
 						strings.Join(listResults(t, Importer{}, source.ReadRecords), "|"), "%s: %d %s", path, status, body)
 				})
 			}

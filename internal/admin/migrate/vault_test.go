@@ -171,14 +171,24 @@ func TestVaultMetadataIsNeverLostSilently(t *testing.T) {
 		"metadata/future": {"delete_version_after": "1h0m0s"},
 		"metadata/plain":  {"delete_version_after": "0s"},
 	}}
-	lines, warnings := vault.importSecrets(t, VaultOptions{})
-	require.Regexp(t, `^create custom custom metadata\|create plain\|"cas": .*--drop-metadata cas_required\|`+
+	vault.paths = append(vault.paths, "unfit")
+	vault.members["data/unfit"] = object{"custom_metadata": object{"a": ""}}
+	vault.members["metadata/unfit"] = object{"max_versions": 11}
+	source, err := vault.openSource(t, VaultOptions{})
+	require.NoError(t, err)
+	store := new(clienttest.MemoryStore)
+	lines, warnings := listResults(t, Importer{Store: store}, source.ReadRecords), source.ListWarnings()
+	require.Regexp(t, `^create cas\|create custom\|create plain\|create unfit max_versions above 10 custom metadata\|`+
 		`"expiring": .*2099.*--drop-metadata expiry\|"future": .*1h0m0s.*--drop-metadata expiry$`,
 		strings.Join(lines, "|"))
+	require.Contains(t, describePath(t, store, "cas"), "0 true map[] 1=")
+	require.Contains(t, describePath(t, store, "custom"), "0 false map[owner:a] 1=")
+	vault.paths = vault.paths[:len(vault.paths)-1]
 	require.Regexp(t, "^1 secrets are above version 1[^|]*$", strings.Join(warnings, "|"))
 
-	lines, _ = vault.importSecrets(t, VaultOptions{DroppedMetadata: []string{MetadataExpiry}})
-	require.Regexp(t, `create expiring an expiry .*\|create future an expiry .*\|"cas": `, strings.Join(lines, "|"))
+	lines, _ = vault.importSecrets(t, VaultOptions{DroppedMetadata: []string{MetadataExpiry, MetadataCASRequired}})
+	require.Regexp(t, `^create cas cas_required\|.*create expiring an expiry .*\|create future an expiry `,
+		strings.Join(lines, "|"))
 
 	vault.deniedPrefix = "metadata/"
 	lines, warnings = vault.importSecrets(t, VaultOptions{})
@@ -186,7 +196,7 @@ func TestVaultMetadataIsNeverLostSilently(t *testing.T) {
 	require.Contains(t, warnings[0], "are unchecked")
 
 	vault.members["config"] = object{"cas_required": true, "delete_version_after": "24h0m0s"}
-	_, err := vault.openSource(t, VaultOptions{})
+	_, err = vault.openSource(t, VaultOptions{})
 	require.ErrorContains(t, err, "--drop-metadata expiry,cas_required")
 }
 

@@ -79,6 +79,8 @@ func (s *Service) HandleCommits(source CommitSource, request *CommitsRequest) (*
 
 // mayHaveContent is false for a record that only fences have created, as a lying node can in any number.
 func mayHaveContent(record *register.Record) bool {
-	isWritten := func(proposal *register.Proposal) bool { return proposal.State.Value != register.Value{} }
+	isWritten := func(proposal *register.Proposal) bool {
+		return proposal.State.Version != 0 || proposal.State.Settings.Revision != 0
+	}
 	return isWritten(&record.Committed) || isWritten(record.GetLatest()) || record.IsAbstaining()
 }

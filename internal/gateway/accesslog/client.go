@@ -16,6 +16,13 @@ type Store interface {
 	CheckAndSet(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error)
+	PutImported(
+		ctx context.Context, path string, value []byte, original client.Metadata, condition client.Condition,
+	) (client.Metadata, error)
+	GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error)
+	GetHistory(ctx context.Context, path string) (client.History, error)
+	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
+	UpdateSettings(ctx context.Context, path string, change client.SettingsChange) error
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 	ScanPaths(ctx context.Context, options client.ScanOptions) (client.ScanPage, error)
 }

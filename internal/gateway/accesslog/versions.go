@@ -9,10 +9,8 @@ import (
 
 // VersionStore is the part of [client.Client] that a rollback adds to a [Store].
 type VersionStore interface {
-	GetHistory(ctx context.Context, path string) (client.History, error)
 	GetVersion(ctx context.Context, path string, version uint64) (client.Secret, error)
 	PutMarked(ctx context.Context, path string, value []byte, version uint64, marker string) (client.Metadata, error)
-	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
 	ApplyToVersions(ctx context.Context, path string, action client.Action, versions []uint64) (uint64, error)
 }
 
@@ -28,8 +26,8 @@ var actionNames = map[client.Action]string{
 }
 
 // GetHistory is [client.Client.GetHistory].
-func (c VersionClient) GetHistory(ctx context.Context, path string) (client.History, error) {
-	history, err := c.Versions.GetHistory(ctx, path)
+func (c *Client) GetHistory(ctx context.Context, path string) (client.History, error) {
+	history, err := c.Store.GetHistory(ctx, path)
 	if logErr := c.appendRecord(c.newRecord("metadata", path), getOutcome(err), 0); logErr != nil {
 		return client.History{}, logErr
 	}
@@ -51,11 +49,11 @@ func (c VersionClient) PutMarked(
 }
 
 // ApplyAction is [client.Client.ApplyAction].
-func (c VersionClient) ApplyAction(
+func (c *Client) ApplyAction(
 	ctx context.Context, path string, action client.Action, expectedVersion uint64,
 ) (uint64, error) {
 	metadata, err := c.runChange(actionNames[action], path, func() (client.Metadata, error) {
-		version, err := c.Versions.ApplyAction(ctx, path, action, expectedVersion)
+		version, err := c.Store.ApplyAction(ctx, path, action, expectedVersion)
 		return client.Metadata{Version: version}, err
 	})
 	return metadata.Version, err
@@ -72,4 +70,31 @@ func (c VersionClient) ApplyToVersions(
 		return client.Metadata{Version: slices.Max(versions)}, nil
 	})
 	return latest, err
+}
+
+// GetWithHistory is [client.Client.GetWithHistory].
+func (c *Client) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
+	var history client.History
+	secret, err := c.runRead(path, func() (secret client.Secret, err error) {
+		secret, history, err = c.Store.GetWithHistory(ctx, path)
+		return secret, err
+	})
+	return secret, history, err
+}
+
+// PutImported is [client.Client.PutImported].
+func (c *Client) PutImported(
+	ctx context.Context, path string, value []byte, original client.Metadata, condition client.Condition,
+) (client.Metadata, error) {
+	return c.runWrite(path, func() (client.Metadata, error) {
+		return c.Store.PutImported(ctx, path, value, original, condition)
+	})
+}
+
+// UpdateSettings is [client.Client.UpdateSettings].
+func (c *Client) UpdateSettings(ctx context.Context, path string, change client.SettingsChange) error {
+	_, err := c.runChange("configure", path, func() (client.Metadata, error) {
+		return client.Metadata{}, c.Store.UpdateSettings(ctx, path, change)
+	})
+	return err
 }

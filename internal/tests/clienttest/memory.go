@@ -128,28 +128,24 @@ func (s *MemoryStore) Replace(
 
 // PutIf is Put if path meets condition.
 func (s *MemoryStore) PutIf(
-	_ context.Context, path string, value []byte, condition client.Condition,
+	ctx context.Context, path string, value []byte, condition client.Condition,
 ) (client.Metadata, error) {
-	return s.storeValue(path, value, client.Metadata{}, func(r *record) error {
+	return s.PutImported(ctx, path, value, client.Metadata{}, condition)
+}
+
+// PutImported is PutIf with the number and the creation time in original, unless that is zero.
+func (s *MemoryStore) PutImported(
+	_ context.Context, path string, value []byte, original client.Metadata, condition client.Condition,
+) (client.Metadata, error) {
+	return s.storeValue(path, value, original, func(r *record) error {
 		version, state := r.getLatest().Version, condition.State
+		isTaken := original.Version != 0 && original.Version <= version
 		if state == client.StatePurgedAsUnwritten && r.isPurged() {
 			version = 0
 		}
-		if condition.Version != version || state == client.StateReadable && !r.isReadable() ||
+		if isTaken || condition.Version != version || state == client.StateReadable && !r.isReadable() ||
 			state == client.StateUnreadable && r.isReadable() {
 			return &client.ConflictError{ExpectedVersion: condition.Version, CurrentVersion: version, RequiredState: state}
-		}
-		return nil
-	})
-}
-
-// PutImported is Put with the number and the creation time in original.
-func (s *MemoryStore) PutImported(
-	_ context.Context, path string, value []byte, original client.Metadata,
-) (client.Metadata, error) {
-	return s.storeValue(path, value, original, func(r *record) error {
-		if latest := r.getLatest().Version; original.Version <= latest {
-			return &client.ConflictError{ExpectedVersion: original.Version - 1, CurrentVersion: latest}
 		}
 		return nil
 	})

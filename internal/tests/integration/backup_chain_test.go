@@ -44,9 +44,9 @@ type countingStore struct {
 	readCount *atomic.Int64
 }
 
-func (s countingStore) Get(ctx context.Context, path string) (client.Secret, error) {
+func (s countingStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
 	s.readCount.Add(1)
-	return s.Store.Get(ctx, path)
+	return s.Store.GetWithHistory(ctx, path)
 }
 
 func (c *cluster) newBackupChain() *backupChain {
@@ -239,6 +239,13 @@ func TestIncrementReadsOnlyChangedPathsAndFollowsAMove(t *testing.T) {
 		maps.Copy(secrets, changed)
 		chain.takeBackup(nil)
 		require.EqualValues(t, len(changed), chain.readCount.Swap(0))
+
+		// A change of the settings alone is a change, also without a version.
+		for _, path := range []string{"kept/0003", "unwritten"} {
+			require.NoError(t, c.client.UpdateSettings(t.Context(), path, client.SettingsChange{MaxVersions: new(5)}))
+		}
+		expectedCounts := map[bulk.Outcome]int{migrate.OutcomeExported: 1, migrate.OutcomeDeleted: 1}
+		require.Equal(t, expectedCounts, chain.takeBackup(nil).Counts)
 
 		operator := c.newMapOperator()
 		operator.addGroup(0)

@@ -86,10 +86,15 @@ func TestLibraryReadsAndChangesVersions(t *testing.T) {
 		require.Empty(t, options.After)
 
 		original := client.Metadata{Version: 7, CreatedAt: time.Unix(9e8, 0).UTC()}
-		imported, err := c.client.PutImported(ctx, path, []byte("7"), original)
+		replaced, err := c.client.GetHistory(ctx, path)
+		require.NoError(t, err)
+		_, err = c.client.PutImported(ctx, path, []byte("7"), original, client.Condition{Version: 6})
+		require.ErrorIs(t, err, client.ErrConflict)
+		imported, err := c.client.PutImported(ctx, path, []byte("7"), original,
+			client.Condition{Version: replaced.Versions[0].Version})
 		require.NoError(t, err)
 		require.Equal(t, original, imported)
-		_, err = c.client.PutImported(ctx, path, []byte("7"), original)
+		_, err = c.client.PutImported(ctx, path, []byte("7"), original, client.Condition{Version: 7})
 		require.ErrorIs(t, err, client.ErrConflict)
 		require.NoError(t, c.client.Purge(ctx, path))
 		_, err = c.client.GetHistory(ctx, path)

@@ -135,6 +135,24 @@ func TestBinaryImportsFromVault(t *testing.T) {
 	output, err = runImport(reference, "secret", "--prefix", "team")
 	require.Error(t, err)
 	require.Contains(t, output, "--prefix is ambiguous")
+	// Later passes follow the history and the deletions of the source.
+	reference.runProgram(t, "vault", "kv", "metadata", "put", "-max-versions=4", "-custom-metadata=owner=a",
+		"secret/history/a")
+	for _, arguments := range [][]string{{"a", "n=1"}, {"a", "n=2"}, {"a", "n=3"}, {"b", "n=1"}, {"c", "n=1"}} {
+		reference.runProgram(t, "vault", "kv", "put", "secret/history/"+arguments[0], arguments[1])
+	}
+	reference.runProgram(t, "vault", "kv", "destroy", "-versions=2", "secret/history/a")
+	output, err = runImport(reference, "secret/history", "--keep-versions")
+	require.NoError(t, err, output)
+	reference.runProgram(t, "vault", "kv", "put", "secret/history/a", "n=4")
+	reference.runProgram(t, "vault", "kv", "metadata", "delete", "secret/history/b")
+	output, err = runImport(reference, "secret/history", "--keep-versions", "--mirror-deletions")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "delete \"history/b\"\n0 created, 1 overwritten, 1 deleted, 1 unchanged")
+	require.Contains(t, string(b.expectExitCode(exitSuccess, "get", "history/a", "--json")),
+		`"custom_metadata":{"owner":"a"}`)
+	require.JSONEq(t, `{"n":"4"}`, string(b.expectExitCode(exitSuccess, "get", "history/a", "--version", "4")))
+	require.JSONEq(t, `{"n":"1"}`, string(b.expectExitCode(exitSuccess, "get", "history/a", "--version", "1")))
 	// A gateway is a source too.
 	if output, err := runImport(gateway, "secret/team", "--prefix", "copy"); err != nil || !strings.Contains(output, "3 created") {
 		t.Fatalf("import from the gateway returned %v and %q", err, output)

@@ -1,0 +1,31 @@
+package migrate
+
+import (
+	"context"
+	"strings"
+
+	"github.com/wayward-custody/sharevault/client"
+)
+
+// NewMirrorSource returns the records of s, and then one for each selected path that store has below prefix and
+// Vault has not listed. A read decides such a record like any other, so only Vault's own 404 counts as a deletion.
+func (s *VaultSource) NewMirrorSource(store Store, prefix string) Source {
+	return func(ctx context.Context, start Position, emit func(Record) error) error {
+		isListed := map[pathDigest]bool{}
+		err := s.ReadRecords(ctx, start, func(record Record) error {
+			isListed[hashPath(record.Path)] = true
+			return emit(record)
+		})
+		if err != nil {
+			return err
+		}
+		matcher := s.options.Selection.newMatcher()
+		return listPaths(ctx, store, prefix+s.directory, s.options.RetryTimeout, func(scanned client.ScannedPath) error {
+			path := strings.TrimPrefix(scanned.Path, prefix)
+			if isListed[hashPath(path)] || !matcher.matchPath(path) || !isInShard(s.options.Shard, path) {
+				return nil
+			}
+			return emit(s.newRecord(path))
+		})
+	}
+}
