@@ -174,6 +174,9 @@ func (r *exportRun) writeDirectory(directory string) error {
 	}
 	r.summary.Exported, r.summary.Deleted = result.Counts[migrate.OutcomeExported], result.Counts[migrate.OutcomeDeleted]
 	r.summary.ResumedSegments, r.startedTime = result.ResumedSegmentCount, result.StartedTime
+	if r.summary.Unreadable += result.EarlierUnreadableCount; result.EarlierUnreadableCount > 0 {
+		fmt.Fprintf(r.command.ErrOrStderr(), "%d secrets that an earlier run has skipped\n", result.EarlierUnreadableCount)
+	}
 	return err
 }
 

@@ -90,9 +90,11 @@ func OpenChain(ctx context.Context, directories []string, options ChainOptions) 
 func findBackups(directories []string, segments []int) (backups []*Backup, err error) {
 	isListed := map[string]bool{}
 	for _, argument := range directories {
-		found, err := listBackupDirectories(argument)
+		found, err := listBackupDirectories(argument, false)
 		if err != nil {
 			return nil, err
+		} else if len(found) == 0 {
+			return nil, fmt.Errorf("%s is no backup directory, and holds none", argument)
 		}
 		for _, directory := range found {
 			// A link such as "latest" names a backup a second time.
@@ -120,13 +122,17 @@ func findBackups(directories []string, segments []int) (backups []*Backup, err e
 	return backups, nil
 }
 
-// listBackupDirectories returns directory if it has a file of a segment, and otherwise its subdirectories that do.
-func listBackupDirectories(directory string) (found []string, err error) {
+// listBackupDirectories returns directory if it has a file of a segment, and otherwise those below it that do.
+// It follows no link below directory any further than to a backup.
+func listBackupDirectories(directory string, isLink bool) (found []string, err error) {
 	entries, err := os.ReadDir(directory)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if slices.ContainsFunc(entries, isSegmentEntry) {
+	case slices.ContainsFunc(entries, isSegmentEntry):
 		return []string{directory}, nil
+	case isLink:
+		return nil, nil
 	}
 	for _, entry := range entries {
 		name := filepath.Join(directory, entry.Name())
@@ -135,14 +141,11 @@ func listBackupDirectories(directory string) (found []string, err error) {
 		} else if !information.IsDir() || entry.Name() == "lost+found" {
 			continue
 		}
-		if children, err := os.ReadDir(name); err != nil {
+		below, err := listBackupDirectories(name, !entry.IsDir())
+		if err != nil {
 			return nil, err
-		} else if slices.ContainsFunc(children, isSegmentEntry) {
-			found = append(found, name)
 		}
-	}
-	if len(found) == 0 {
-		return nil, fmt.Errorf("%s is no backup directory, and holds none", directory)
+		found = append(found, below...)
 	}
 	return found, nil
 }

@@ -36,7 +36,9 @@ func TestChainRestoresEachPointInTimeWithoutDestroyedSecrets(t *testing.T) {
 	require.ErrorContains(t, err, "at which the earliest backup finished")
 
 	// A later chain shows what was destroyed after the end of this one.
-	c.takeBackup("next-full", "", "destroy a")
+	c.takeBackup("next-chain/full", "", "destroy a")
+	require.NoError(t, os.Symlink("full", c.getDirectory("next-chain/latest")))
+	require.NoError(t, os.Symlink("..", c.getDirectory("next-chain/loop")))
 	require.Equal(t, "b=1 c=1", c.describeRestore(ChainOptions{AsOf: first}))
 }
 
@@ -251,6 +253,14 @@ func TestSkippedSecretIsNamedUntilAnIncrementHasIt(t *testing.T) {
 		_, err = exporter.WriteDirectory(t.Context(), c.getDirectory("second"))
 		require.NoError(t, err)
 		require.Len(t, omissions, 1)
+		// A run that completes the directory must not report it as free of omissions.
+		otherSegment := int(c.clusterMap.HashPath("a").GetRange())/rangesPerSegment ^ 1
+		for _, suffix := range []string{segmentSuffix, indexSuffix} {
+			require.NoError(t, os.Remove(getSegmentFile(c.getDirectory("second"), otherSegment, suffix)))
+		}
+		summary, err := exporter.WriteDirectory(t.Context(), c.getDirectory("second"))
+		require.NoError(t, err)
+		require.Equal(t, 1, summary.EarlierUnreadableCount)
 		chain, err := c.openChain(ChainOptions{})
 		require.NoError(t, err)
 		store := new(clienttest.MemoryStore)

@@ -54,6 +54,8 @@ type ExportSummary struct {
 	// Counts covers this run, and so omits the ResumedSegmentCount segments of earlier ones.
 	Counts              map[bulk.Outcome]int
 	ResumedSegmentCount int
+	// EarlierUnreadableCount counts the paths that those segments have skipped.
+	EarlierUnreadableCount int
 	// StartedTime is the earliest start of a segment. The backup has every write that was acknowledged before it.
 	StartedTime time.Time
 }
@@ -65,7 +67,8 @@ type exportedPath struct {
 	// line is nil if the path was never written.
 	line []byte
 	// failedAt is the time of the first failed read.
-	failedAt time.Time
+	failedAt  time.Time
+	isSkipped bool
 }
 
 // segmentExport is the state of one part of the job.
@@ -139,6 +142,7 @@ func (e *directoryExport) planSegments() (ExportSummary, error) {
 		if finished.header.StartedTime.Before(summary.StartedTime) {
 			summary.StartedTime = finished.header.StartedTime
 		}
+		summary.EarlierUnreadableCount += finished.unreadableCount
 		summary.ResumedSegmentCount, wasInterrupted = summary.ResumedSegmentCount+1, wasInterrupted || isPublished
 	}
 	if len(e.segments) == 0 && !wasInterrupted {
@@ -246,6 +250,7 @@ func (e *directoryExport) readPath(ctx context.Context, item *exportedPath) (bul
 		e.reportMutex.Lock()
 		defer e.reportMutex.Unlock()
 		e.OnUnreadable(err)
+		item.isSkipped = true
 		record, item.Hashes, outcome = &backupRecord{Path: item.Path, IsUnreadable: true}, nil, OutcomeUnreadable
 	case err != nil || record == nil:
 		return "", err
@@ -263,7 +268,9 @@ func (e *directoryExport) writePage(_ context.Context, part int, page bulk.Page[
 		if item.line != nil && err == nil {
 			err = segment.writer.appendRecord(item.line)
 		}
-		clear(item.line)
+		if clear(item.line); item.isSkipped {
+			segment.index.unreadableCount++
+		}
 		segment.addCommits(item.bucket, item.Hashes)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,14 @@ const indexSuffix = ".index"
 type segmentIndex struct {
 	header  segmentHeader
 	commits listing.KnownCommits
+	// unreadableCount counts the paths that the segment has skipped.
+	unreadableCount int
+}
+
+// indexHeader is the first line of an index.
+type indexHeader struct {
+	segmentHeader
+	UnreadableCount int `json:"unreadable_count,omitempty"`
 }
 
 type indexBuckets []listing.KnownBucket
@@ -38,7 +47,7 @@ func (i *segmentIndex) encodeIndex() ([]byte, error) {
 			buckets = append(buckets, listing.KnownBucket{Bucket: bucket, Hashes: slices.Compact(hashes)})
 		}
 	}
-	data, err := json.Marshal(i.header)
+	data, err := json.Marshal(indexHeader{i.header, i.unreadableCount})
 	data = codec.Append(append(data, '\n'), &buckets)
 	checksum := sha256.Sum256(data)
 	return append(data, checksum[:]...), err
@@ -58,7 +67,9 @@ func loadSegmentIndex(directory string, segment int) (*segmentIndex, error) {
 	var buckets indexBuckets
 	headerLine, encodedBuckets, _ := bytes.Cut(data[:size], []byte("\n"))
 	if index.header, err = parseSegmentHeader(headerLine, segment); err == nil {
-		err = codec.Decode(encodedBuckets, &buckets)
+		var header indexHeader
+		err = errors.Join(json.Unmarshal(headerLine, &header), codec.Decode(encodedBuckets, &buckets))
+		index.unreadableCount = header.UnreadableCount
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
