@@ -101,6 +101,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The first operation of a client](interfaces.md)
 - [Mapping KV objects to bytes, and the status of an indeterminate write](kv-mapping.md)
 - [Import and export](import-export.md)
+- [Incremental backups](incremental-backup.md)
 - [Deployment, replacement and upgrades](deployment.md)
 - [Safe defaults of import, bench and recover](safe-defaults.md)
 - [Monitoring](monitoring.md)
