@@ -23,6 +23,12 @@ func addConcurrencyFlags(
 		"slow down while the job delays the calls of a group by more than this; 0 never yields to clients")
 }
 
+// addUrgentThrottleFlags is addThrottleFlags for a job that yields to clients only on request.
+func addUrgentThrottleFlags(command *cobra.Command, limits *bulk.Limits, defaultConcurrency int, itemName string) {
+	addThrottleFlags(command, limits, defaultConcurrency, itemName)
+	limits.MaxQueueingDelay, command.Flags().Lookup("max-queueing-delay").DefValue = 0, "0s"
+}
+
 func addShardFlag(command *cobra.Command, shard *bulk.Shard) {
 	command.Flags().Var(shard, "shard", "do only part I of N equal parts of the key ranges, for one process on each host")
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	defaultRollbackConcurrency = 512
+	defaultRollbackConcurrency = 256
 	rollbackRetryTimeout       = time.Minute
 )
 
@@ -53,7 +53,9 @@ func newRollbackCommand() *cobra.Command {
 	}
 	flags.addFlags(command)
 	flags.addAccessLogFlag(command)
-	addThrottleFlags(command, &flags.limits, defaultRollbackConcurrency, "paths")
+	// Yielding protects the latency of clients, but is off: it made a rollback several times slower while those
+	// clients read wrong values. Set it to restore a large prefix that is not urgent. See journal/rollback.md.
+	addUrgentThrottleFlags(command, &flags.limits, defaultRollbackConcurrency, "paths")
 	addCheckpointFlag(command, &flags.checkpointFile)
 	addJSONFlag(command, &flags.isJSON)
 	set, options := command.Flags(), &flags.options

@@ -12,6 +12,7 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/admin/rollback"
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
 // stableVersionAge exceeds the time after which a retry loop no longer evicts a version.
@@ -147,5 +148,24 @@ func TestRollbackReportsEachPathThatItDoesNotRestore(t *testing.T) {
 		options.Prefix = "ap"
 		_, err = c.runRollback(c.client, options)
 		require.ErrorIs(t, err, client.ErrNotFound, "a prefix matches whole segments")
+	})
+}
+
+// Of the shares that were written before the deploy, fewer than 8 of most versions remain in the end.
+func TestRollbackAfterTheLossOfARackAndOfSites(t *testing.T) {
+	runCluster(t, clusterOptions{hasHandoffSite: true}, func(t *testing.T, c *cluster) {
+		good, options := c.runBadDeploy()
+		c.replaceNodes(placement.NodeID{Group: 3, Member: failedRack.Member})
+		c.waitUntilHealthy()
+		for site := range 2 {
+			c.replaceNodes(listSiteNodes(site)...)
+			c.runRebuild()
+			c.waitUntilHealthy()
+		}
+		c.destroyNodes(listSiteNodes(2)...)
+		counts, err := c.runRollback(c.client, options)
+		require.NoError(t, err)
+		require.Equal(t, map[bulk.Outcome]int{rollback.OutcomeRestored: 20, rollback.OutcomeUnchanged: 5}, counts)
+		c.verifySecrets(c.client, good)
 	})
 }
