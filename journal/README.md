@@ -23,6 +23,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [A put asks only the nearest write quorum](write-messages.md)
 - [Delegates take turns by ticket](hot-paths.md)
 - [Soft delete, and requests that are only partly understood](soft-delete.md)
+- [Versions for users: settings, the HTTP API and rollback](rollback.md)
+- [The library's public surface](library-surface.md)
 - [Listing paths that are stored by hash](listing.md)
 - [Key scans at 400 million secrets](key-scan.md)
 
@@ -66,6 +68,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Logins, limits and the access query](logins.md)
 - [A revoked map file, and an ended declaration of the writer key](revoked-map-and-ended-declaration.md)
 - [Joins and self-renewal](joins.md)
+- [Renewal of HTTPS certificates](https-renewal.md)
 - [Authenticating the writer of a value](writer-keys.md)
 - [Revoking certificates and rotating keys](key-rotation.md)
 - [Message log: durability at the price of one sync](message-log.md)

@@ -61,6 +61,7 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			go enrollment.RunRenewals(command.Context(), settings.Client.TLS, settings.Client.CollectorAddresses, logger)
+			go enrollment.RunHTTPSRenewals(command.Context(), &settings.Client, settings.HTTPSCertificateFile, logger)
 			drainer, ctx := gateway.NewDrainer(command.Context(), drainTime, metrics.ReadinessPath)
 			return runGateway(ctx, drainer, settings, maxInFlightCount, &tasks, logger)
 		},

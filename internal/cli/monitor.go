@@ -44,6 +44,7 @@ func newMonitorCommand() *cobra.Command {
 			}
 			settings.ListenAddress = cmp.Or(listenAddress, settings.ListenAddress)
 			go enrollment.RunRenewals(command.Context(), settings.Client.TLS, settings.Client.CollectorAddresses, logger)
+			go enrollment.RunHTTPSRenewals(command.Context(), &settings.Client, settings.HTTPSCertificateFile, logger)
 			return runMonitor(command, settings, interval, logger)
 		},
 	}

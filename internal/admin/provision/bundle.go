@@ -41,7 +41,7 @@ func (p Process) listFiles() []string {
 	case KindMonitor:
 		return append(files, MapFile, MonitoringTokenFile, https.KeyFile, https.CertificateFile)
 	case KindCollector:
-		return append(files, MapFile, AuthorityFile+identity.RetiredSuffix)
+		return append(files, MapFile, AuthorityFile+identity.RetiredSuffix, httpsSuccessorsFile)
 	default:
 		return files
 	}

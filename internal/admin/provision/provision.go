@@ -182,6 +182,7 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 	}
 	err = errors.Join(tasks.Wait(),
 		g.saveMonitorConfig(),
+		g.saveHTTPSSuccessors(result.Processes),
 		SaveConfig(g.getPath(ClientFile), g.NewClientConfig(".", ClientName)),
 		SaveConfig(g.getPath(OperatorFile), g.NewClientConfig(".", OperatorName)))
 	for group := range placement.GroupID(len(planned.Groups)) {

@@ -29,6 +29,8 @@ const (
 	joinPath = "/v1/joins"
 	// renewalPath takes no body, and renews the certificate of the connection.
 	renewalPath = "/v1/renewals"
+	// httpsRenewalPath takes the caller's HTTPS certificate, in DER form.
+	httpsRenewalPath = "/v1/https-renewals"
 
 	maxRequestSize = 8 << 10
 	maxReplySize   = 16 << 20
@@ -69,8 +71,7 @@ type remoteError struct {
 func (e remoteError) Error() string { return e.message }
 func (e remoteError) Unwrap() error { return e.class }
 
-// requestCertificate asks one collector after the other until one decides. It returns a certificate that
-// names expected and the key of caller.
+// requestCertificate returns a certificate that names expected and the key of caller.
 func requestCertificate(
 	ctx context.Context,
 	caller *identity.Snapshot,
@@ -78,6 +79,16 @@ func requestCertificate(
 	addresses []string,
 	path string,
 	body []byte,
+) (*x509.Certificate, *reply, error) {
+	return askCollectors(ctx, caller, addresses, path, body, func(certificate *x509.Certificate) error {
+		return verifyCertificate(caller, expected, certificate)
+	})
+}
+
+// askCollectors asks one collector after the other until one refuses, or sends a certificate that verify accepts.
+func askCollectors(
+	ctx context.Context, caller *identity.Snapshot, addresses []string, path string, body []byte,
+	verify func(*x509.Certificate) error,
 ) (*x509.Certificate, *reply, error) {
 	failures := ErrUnavailable
 	for _, address := range addresses {
@@ -87,7 +98,10 @@ func requestCertificate(
 		}
 		var certificate *x509.Certificate
 		if err == nil {
-			if certificate, err = verifyReply(caller, expected, received); err == nil {
+			certificate, err = x509.ParseCertificate(received.Certificate)
+		}
+		if err == nil {
+			if err = verify(certificate); err == nil {
 				return certificate, received, nil
 			}
 		}
@@ -96,18 +110,14 @@ func requestCertificate(
 	return nil, nil, failures
 }
 
-func verifyReply(caller *identity.Snapshot, expected identity.Peer, received *reply) (*x509.Certificate, error) {
-	certificate, err := x509.ParseCertificate(received.Certificate)
-	if err != nil {
-		return nil, err
-	}
+func verifyCertificate(caller *identity.Snapshot, expected identity.Peer, certificate *x509.Certificate) error {
 	// The expiry is not checked, because the loader of the certificate reports it with the file name.
 	peer, err := identity.VerifyIssuer(caller.Authorities, certificate)
 	hasOwnKey := bytes.Equal(certificate.RawSubjectPublicKeyInfo, caller.Certificate.RawSubjectPublicKeyInfo)
 	if err == nil && (peer != expected || !hasOwnKey) {
 		err = fmt.Errorf("it sent a certificate of %v, expected one of %v with this machine's key", peer, expected)
 	}
-	return certificate, err
+	return err
 }
 
 func callCollector(ctx context.Context, caller *identity.Snapshot, address, path string, body []byte) (*reply, error) {

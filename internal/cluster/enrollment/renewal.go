@@ -87,17 +87,25 @@ func RenewCertificate(
 	return renewed, atomicfile.WriteWithAttributes(file, certificateFile, identity.EncodeCertificate(renewed))
 }
 
+func (s *Service) verifyRenewable(caller *x509.Certificate) (identity.Peer, error) {
+	peer, err := s.Pool.GetCredentials().GetSnapshot().VerifyPeer(caller, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return identity.Peer{}, fmt.Errorf("%w: %w", ErrDenied, err)
+	}
+	if !identity.IsRenewable(caller) {
+		return peer, fmt.Errorf("%w: only the authority renews the certificate of %v", ErrDenied, peer)
+	}
+	return peer, nil
+}
+
 // renewCertificate refuses a certificate that has expired, or whose identity is revoked, replaced or removed.
 func (s *Service) renewCertificate(
 	ctx context.Context, caller *x509.Certificate, _ []byte,
 ) (identity.Peer, *reply, error) {
 	collector := s.Pool.GetCredentials().GetSnapshot()
-	peer, err := collector.VerifyPeer(caller, x509.ExtKeyUsageClientAuth)
+	peer, err := s.verifyRenewable(caller)
 	if err != nil {
-		return identity.Peer{}, nil, fmt.Errorf("%w: %w", ErrDenied, err)
-	}
-	if !identity.IsRenewable(caller) {
-		return peer, nil, fmt.Errorf("%w: only the authority renews the certificate of %v", ErrDenied, peer)
+		return peer, nil, err
 	}
 	// The check of a node calls every node.
 	if _, isActive := s.activeKeys.LoadOrStore(revocation.GetPublicKey(caller), true); isActive {

@@ -35,7 +35,9 @@ type Service struct {
 	Pool         *transport.Pool
 	Denylist     *revocation.Denylist
 	NodeTemplate config.NodeTemplate
-	Logger       *slog.Logger
+	// HTTPSSuccessorsFile need not exist.
+	HTTPSSuccessorsFile string
+	Logger              *slog.Logger
 
 	// mutex orders the count of joins and the signature that adds one.
 	mutex sync.Mutex
@@ -62,6 +64,7 @@ func (s *Service) WrapHandler(next http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+joinPath, s.newEndpoint("join", s.joinNode))
 	mux.Handle("POST "+renewalPath, s.newEndpoint("renewal", s.renewCertificate))
+	mux.Handle("POST "+httpsRenewalPath, s.newEndpoint("https-renewal", s.releaseHTTPSSuccessor))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.TLS.ServerName != serverName {
 			next.ServeHTTP(writer, request)

@@ -39,7 +39,12 @@ func loadHTTPSKeyPair(certificateFile, keyFile string) (tls.Certificate, error) 
 	if _, err := LoadCertificates(certificateFile); err != nil {
 		return tls.Certificate{}, err
 	}
-	return tls.LoadX509KeyPair(certificateFile, keyFile)
+	pair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	if err == nil {
+		pair.Leaf = selectHTTPSLeaf(certificateFile, pair.Leaf)
+		pair.Certificate[0] = pair.Leaf.Raw
+	}
+	return pair, err
 }
 
 // IsInValidityPeriod reports whether the validity period of certificate includes the current time.

@@ -94,6 +94,8 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	}
 	s.enrollment = &enrollment.Service{
 		Map: clusterMap, Pool: pool, Denylist: s.denylist, NodeTemplate: settings.NodeTemplate, Logger: logger,
+		HTTPSSuccessorsFile: filepath.Join(
+			filepath.Dir(settings.Client.TLS.CertificateFile), identity.HTTPSSuccessorsFileName),
 	}
 	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) { s.pullRevokedKeys(ctx, pool) })
 	s.auditedMap.Store(clusterMap.Get())

@@ -44,7 +44,9 @@ func (c *cluster) startEnrollmentServiceWithFiles(index uint16) (address string,
 		Map:      clusterMap,
 		Pool:     pool,
 		Denylist: denylist,
-		Logger:   slog.New(slog.DiscardHandler),
+
+		HTTPSSuccessorsFile: c.getFile(identity.HTTPSSuccessorsFileName),
+		Logger:              slog.New(slog.DiscardHandler),
 	}
 	address = netip.AddrPortFrom(c.block.GetCollectorAddress(), publicPort+index).String()
 	listener, err := tcp.ListenStream(address)
