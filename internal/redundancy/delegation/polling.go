@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -23,6 +24,8 @@ const (
 	// These bound the tasks of one node that are in progress. A lying node gets no more.
 	maxRelayedCount     = 1024
 	maxMaintenanceCount = 128
+	// maxReturnCount bounds the handoffs that a yielding worker ends at once. Under any load it keeps 1/128 of it.
+	maxReturnCount = 1024
 )
 
 // poller connects a [Worker] to the nodes.
@@ -32,15 +35,30 @@ type poller struct {
 	pool    transport.Caller
 	runtime timing.Runtime
 	tasks   *timing.TaskGroup
+	// returns, if set, admits the ballots that end handoffs.
+	returns *bulk.Throttle
 }
 
 // StartWorker serves the nodes of the cluster until stop is called, which waits for the tasks in
 // progress. Nodes use the worker for the paths that its certificate may write and delete. Without
 // such a worker, they use it for the fences of the paths to which it has one of these rights.
-func StartWorker(opened *coordinator.Coordinator) (stop func()) {
+func StartWorker(opened *coordinator.Coordinator) (stop func()) { return startWorker(opened, nil) }
+
+// StartYieldingWorker is [StartWorker], but ends handoffs only as fast as the cluster's calls do not queue.
+func StartYieldingWorker(opened *coordinator.Coordinator) (stop func()) {
+	limits := bulk.Limits{Concurrency: maxReturnCount, MaxQueueingDelay: bulk.DefaultMaxQueueingDelay}
+	returns, stopThrottle := bulk.StartThrottle(opened, limits)
+	stopWorker := startWorker(opened, returns)
+	return func() {
+		stopWorker()
+		stopThrottle()
+	}
+}
+
+func startWorker(opened *coordinator.Coordinator, returns *bulk.Throttle) (stop func()) {
 	runtime := opened.GetRuntime()
 	p := &poller{id: WorkerID(runtime.Uint64()), pool: opened.GetCaller(), runtime: runtime, tasks: timing.NewTaskGroup(runtime)}
-	p.Worker = Worker{
+	p.returns, p.Worker = returns, Worker{
 		Map: opened.GetMap(), Authenticator: opened.GetAuthenticator(), Decide: opened.DecideCommand, Submit: opened.SubmitCommand,
 		GetWallTime: opened.GetWallTime,
 		CheckReturn: func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool {
@@ -130,6 +148,13 @@ func (p *poller) startTask(node placement.NodeID, task *Task, slots timing.Signa
 		defer p.runtime.SendSignal(slots)
 		ctx, cancel := p.runtime.WithTimeout(context.Background(), maintenanceTimeout)
 		defer cancel()
+		if p.returns != nil && task.isMaintenance() && task.Request.Command.Kind == register.CommandEndHandoff {
+			if p.returns.AcquireSlot(ctx, 1) != nil {
+				p.Notify(node, &ResultNotice{Ticket: task.Ticket})
+				return
+			}
+			defer p.returns.ReleaseSlot()
+		}
 		p.RunTask(ctx, node, task)
 	})
 }

@@ -28,10 +28,15 @@ func (m *DescribeRequest) Code(c *codec.Codec) {
 }
 
 // DescribeReply has one element for each name.
-type DescribeReply struct{ Items []ItemDescription }
+type DescribeReply struct {
+	Items []ItemDescription
+	// IsCatchingUp is true if the node stores no item yet.
+	IsCatchingUp bool
+}
 
 // Code implements [codec.Message].
 func (m *DescribeReply) Code(c *codec.Codec) {
+	c.Bool(&m.IsCatchingUp)
 	codec.List(c, &m.Items, func(item *ItemDescription, c *codec.Codec) {
 		if c.Bool(&item.IsPresent); item.IsPresent {
 			codec.Index(c, &item.Slot, placement.SlotsPerStripe)
@@ -79,16 +84,13 @@ func (a *Agent) ConfirmReturnedItem(ctx context.Context, sender placement.NodeID
 
 // HandleDescribe answers request.
 func (a *Agent) HandleDescribe(ctx context.Context, request *DescribeRequest) (*DescribeReply, error) {
-	reply, itemBuffer := &DescribeReply{
-		Items: make([]ItemDescription, len(request.Names)),
-	}, make(
-		[]byte,
-		replica.ItemBufferSize,
-	)
-	a.Gate.RunEach(
-		len(request.Names),
-		func(index int) { reply.Items[index], _ = a.describeItem(request.Names[index], itemBuffer) },
-	)
+	reply := &DescribeReply{Items: make([]ItemDescription, len(request.Names)), IsCatchingUp: !a.Replica.IsReady()}
+	buffer := acquireBatchBuffer()
+	defer buffer.releaseBuffer()
+	itemBuffer := buffer.allocateBytes(replica.ItemBufferSize)
+	a.Gate.RunEach(len(request.Names), func(index int) {
+		reply.Items[index], _ = a.describeItem(request.Names[index], itemBuffer)
+	})
 	return reply, a.Sync(ctx)
 }
 

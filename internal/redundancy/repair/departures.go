@@ -58,7 +58,7 @@ func (a *Agent) ConfirmDepartures(ctx context.Context) {
 				keys = append(keys, task.Key)
 			}
 		}
-		for batch := range slices.Chunk(keys, returnBatchSize) {
+		for batch := range slices.Chunk(keys, emptyBallotBatchSize) {
 			a.learnStates(ctx, batch)
 		}
 	}
@@ -113,6 +113,9 @@ func (a *Agent) confirmCopies(
 		return isRedundant
 	})
 }
+
+// emptyBallotBatchSize bounds the keys of one call of [Agent.learnStates] in a long series.
+const emptyBallotBatchSize = 16
 
 // learnStates runs an empty ballot for each of keys. A handoff group takes no part in
 // the synchronization of the primary groups, so after a lost commit notice or a

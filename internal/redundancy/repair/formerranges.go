@@ -14,11 +14,13 @@ import (
 const (
 	formerRangeInterval    = 3 * time.Second
 	formerRangeRetryFactor = 10
+	// formerRangeIdleFactor is the ratio of idle time to ballot time, which slows a pass in a busy cluster.
+	formerRangeIdleFactor = 2
 )
 
 // checkFormerRanges runs an empty ballot for records that place a stripe in this group, in key ranges that
 // the group no longer keeps. No other group synchronizes those records, so after a rollback or a lost
-// commit notice only a ballot shows that their items are obsolete. It is paced like the returns.
+// commit notice only a ballot shows that their items are obsolete.
 func (s *Scheduler) checkFormerRanges(ctx context.Context, _ *groupState) {
 	indexes := s.agent.Replica.ListFormerRanges()
 	if len(indexes) == 0 || !s.agent.Replica.IsReady() {
@@ -34,10 +36,10 @@ func (s *Scheduler) checkFormerRanges(ctx context.Context, _ *groupState) {
 		position = position / formerRangeRetryFactor % placement.GroupSize
 	}
 	for _, index := range indexes {
-		for keys := range slices.Chunk(s.agent.listFormerKeys(index, position), returnBatchSize) {
+		for keys := range slices.Chunk(s.agent.listFormerKeys(index, position), emptyBallotBatchSize) {
 			startedAt := s.runtime.GetTime()
 			s.agent.learnStates(ctx, keys)
-			if s.runtime.SleepFor(ctx, returnIdleFactor*s.runtime.GetTimeSince(startedAt)) != nil {
+			if s.runtime.SleepFor(ctx, formerRangeIdleFactor*s.runtime.GetTimeSince(startedAt)) != nil {
 				return
 			}
 		}

@@ -43,11 +43,14 @@ func (r *returnRequest) Code(c *codec.Codec) {
 // home or recorded spare in the primary group that seems reachable. It is also true if the cluster map has
 // another primary group, so that a ballot shows whether the record is still current.
 func (a *Agent) canReturn(id stripeID) bool {
-	stripe, isHeld := a.getStripe(id)
-	if !isHeld || !stripe.IsHandoff || a.Map.GetPrimaries(id.Key)[stripe.Index] != stripe.PrimaryGroup {
-		return true
-	}
-	return hasReceivers(id.Key, &stripe, a.IsReachable)
+	stripe, _ := a.getStripe(id)
+	return a.canReturnStripe(id.Key, &stripe)
+}
+
+// canReturnStripe is canReturn for the result of [Agent.getStripe].
+func (a *Agent) canReturnStripe(key placement.KeyID, stripe *replica.Stripe) bool {
+	return !stripe.IsHandoff || a.Map.GetPrimaries(key)[stripe.Index] != stripe.PrimaryGroup ||
+		hasReceivers(key, stripe, a.IsReachable)
 }
 
 // hasReceivers reports whether each slot of a handed-off stripe has an available home or recorded spare.

@@ -6,10 +6,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
 )
@@ -31,7 +34,7 @@ func TestOnlyTheOwnerCountsAStripeThatCannotReturn(t *testing.T) {
 	for _, agent := range g.agents {
 		scheduler := newTestScheduler(agent)
 		scheduler.returns.addKey(&Finding{subject: newSubject(key)})
-		keys, unreachable := scheduler.takeReturnableKeys(g.view, map[placement.GroupID]groupReachability{})
+		keys, unreachable := scheduler.takeReturnableStripes(t.Context(), g.view, map[placement.GroupID]groupReachability{}, 1)
 		require.Empty(t, keys)
 		scheduler.offerReturns(t.Context(), g.view, map[placement.GroupID]groupReachability{}, unreachable)
 		returnCount += scheduler.returns.getBacklog().StripeCount
@@ -142,4 +145,36 @@ func TestReturnDoesNotWaitForAMoveToAHomeWithAFullDisk(t *testing.T) {
 		scheduler.runStep(t.Context(), state)
 		require.Zero(t, scheduler.queue.getBacklog().StripeCount+scheduler.returns.getBacklog().StripeCount)
 	})
+}
+
+func TestReturnSendsNothingToAGroupThatIsCatchingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, caughtUpAt := newHandoffGroup(t), time.Now().Add(30*time.Second)
+		for _, agent := range g.agents {
+			call := agent.Call
+			agent.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+				if description, isDescription := reply.(*DescribeReply); isDescription {
+					description.IsCatchingUp = time.Now().Before(caughtUpAt)
+					return nil
+				}
+				assert.False(t, node.Group == 1 && time.Now().Before(caughtUpAt), "type %d", request.GetType())
+				return call(ctx, node, request, reply)
+			}
+		}
+		require.Zero(t, g.runSchedulers(t.Context()))
+		require.True(t, g.isEnded)
+	})
+}
+
+func TestReturnStepsGrowUntilTheWorkerDelaysThem(t *testing.T) {
+	const ballotTime = 400 * time.Millisecond
+	for _, admittedPerSecond := range []float64{1, 20, 1000} {
+		size, duration := minReturnBatchSize, time.Duration(0)
+		for range 20 {
+			duration = ballotTime + time.Duration(float64(size)/admittedPerSecond*float64(time.Second))
+			require.Less(t, duration, stepTimeout/2, "%v ballots a second", admittedPerSecond)
+			size = getNextReturnBatchSize(size, duration)
+		}
+		require.Equal(t, admittedPerSecond == 1000, size == maxReturnBatchSize && duration < maxReturnStepTime)
+	}
 }

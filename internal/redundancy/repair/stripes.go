@@ -67,12 +67,14 @@ func (s session) listRetainedStripes(ctx context.Context, keys []placement.KeyID
 	return ids
 }
 
-// getStripe returns the stripe that id names by the committed state.
+// getStripe returns the stripe that id names by the committed state, or else the zero value.
 func (a *Agent) getStripe(id stripeID) (stripe replica.Stripe, isHeld bool) {
 	if id.isLatest() {
-		return a.Replica.GetStripe(id.Key)
+		stripe, isHeld = a.Replica.GetStripe(id.Key)
+	} else {
+		stripe, isHeld = a.Replica.GetStripeOfWrite(sharing.WriteName(id))
 	}
-	if stripe, isHeld = a.Replica.GetStripeOfWrite(sharing.WriteName(id)); !isHeld {
+	if !isHeld {
 		return replica.Stripe{}, false
 	}
 	return stripe, true

@@ -22,7 +22,7 @@ func (g groupReachability) isOfferDue(now time.Time) bool {
 // here until it reports their end, which no commit notice tells a member without an uplink.
 func (s *Scheduler) offerReturns(
 	ctx context.Context, view *View, groups map[placement.GroupID]groupReachability, keys []stripeID,
-) (byteCount int) {
+) (returnedCount, byteCount int) {
 	requests, offered := map[placement.GroupID][]returnRequest{}, map[placement.GroupID][]stripeID{}
 	for _, key := range keys {
 		stripe, _ := s.agent.getStripe(key)
@@ -45,10 +45,12 @@ func (s *Scheduler) offerReturns(
 		for index, id := range offered[group] {
 			byteCount += int(results[index].byteCount)
 			finding := &Finding{subject: subject{stripeID: id}, IsComplete: results[index].isSuccess}
-			s.returns.finishStep(finding, s.runtime.GetTime())
+			if s.returns.finishStep(finding, s.runtime.GetTime()); finding.IsComplete {
+				returnedCount++
+			}
 		}
 	}
-	return min(byteCount, maxReportedByteCount)
+	return returnedCount, min(byteCount, maxReportedByteCount)
 }
 
 // requestTakeover returns the results of the first member that accepts requests. The offers of one minute go
@@ -72,7 +74,7 @@ func (s session) requestTakeover(ctx context.Context, requests []returnRequest) 
 // handed off to this group. All are zero if this member cannot reach their primary group or save a commit.
 func (s session) serveTakeover(ctx context.Context, requests []returnRequest) []result {
 	results, group := make([]result, len(requests)), requests[0].primaryGroup
-	if len(requests) > returnBatchSize || !s.Map.HasGroup(group) || s.Replica.Storage.GetStatistics().IsDiskFull {
+	if len(requests) > maxReturnBatchSize || !s.Map.HasGroup(group) || s.Replica.Storage.GetStatistics().IsDiskFull {
 		return results
 	}
 	reachable := s.findReachableMembers(group)
