@@ -63,15 +63,28 @@ func GetPositions(key KeyID, group GroupID) Positions {
 	binary.BigEndian.PutUint16(input[copy(input[:], key[:]):], uint16(group))
 	digest := sha256.Sum256(input[:])
 	// Fisher-Yates with mixed-radix digits. The bias is below 10!/2^64.
-	digits := binary.BigEndian.Uint64(digest[:])
+	const permutationCount = 10 * 9 * 8 * 7 * 6 * 5 * 4 * 3 * 2
+	digits := binary.BigEndian.Uint64(digest[:]) % permutationCount
 	positions := Positions{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
 	for count := uint64(GroupSize); count > 1; count-- {
-		other := digits % count
-		digits /= count
+		quotient := digits * reciprocals[count] >> reciprocalShift
+		other := digits - quotient*count
+		digits = quotient
 		positions[count-1], positions[other] = positions[other], positions[count-1]
 	}
 	return positions
 }
+
+const reciprocalShift = 32
+
+// reciprocals replaces each division of a number below 2^28 by a multiplication. Repair calls [GetPositions]
+// over 40 times for each item.
+var reciprocals = func() (values [GroupSize + 1]uint64) {
+	for divisor := uint64(1); divisor <= GroupSize; divisor++ {
+		values[divisor] = 1<<reciprocalShift/divisor + 1
+	}
+	return values
+}()
 
 // FindPosition returns the position of member.
 func (p Positions) FindPosition(member MemberIndex) int { return slices.Index(p[:], member) }

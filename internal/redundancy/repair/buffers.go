@@ -4,13 +4,22 @@ import "sync"
 
 // batchBuffer is reusable memory for one batch of contributions. Allocating it for each
 // batch would double the collections, each of which scans the store's whole index.
-type batchBuffer struct{ data []byte }
+type batchBuffer struct {
+	data []byte
+	pool *sync.Pool
+}
 
-var batchBufferPool = sync.Pool{New: func() any { return new(batchBuffer) }}
+// Messages without contributions are many and a tenth as large, so they have their own pool.
+var batchBufferPool, messageBufferPool sync.Pool
 
-func acquireBatchBuffer() *batchBuffer {
-	buffer, _ := batchBufferPool.Get().(*batchBuffer)
-	return buffer
+func acquireBatchBuffer() *batchBuffer   { return acquireBuffer(&batchBufferPool) }
+func acquireMessageBuffer() *batchBuffer { return acquireBuffer(&messageBufferPool) }
+
+func acquireBuffer(pool *sync.Pool) *batchBuffer {
+	if buffer, isReused := pool.Get().(*batchBuffer); isReused {
+		return buffer
+	}
+	return &batchBuffer{pool: pool}
 }
 
 // releaseBuffer zeroes b, which may be nil, and reuses it.
@@ -18,7 +27,7 @@ func (b *batchBuffer) releaseBuffer() {
 	if b != nil {
 		clear(b.data)
 		b.data = b.data[:0]
-		batchBufferPool.Put(b)
+		b.pool.Put(b)
 	}
 }
 

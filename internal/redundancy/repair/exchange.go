@@ -24,7 +24,8 @@ func (s session) sealMessage(messageType protocol.Type, associatedData []byte, m
 	envelope := &Envelope{Type: messageType, Epoch: s.view.Epoch}
 	if s.contributions == nil {
 		codec.UseEncoding(message, func(plaintext []byte) {
-			s.processBytes(len(plaintext), func() { envelope.Sealed = s.view.Keys.AppendSealedRepair(nil, associatedData, plaintext) })
+			envelope.buffer = acquireMessageBuffer()
+			s.processBytes(len(plaintext), func() { envelope.setSealed(s.view.Keys, associatedData, plaintext) })
 		})
 		return envelope
 	}
@@ -32,8 +33,7 @@ func (s session) sealMessage(messageType protocol.Type, associatedData []byte, m
 		plaintext := acquireBatchBuffer()
 		defer plaintext.releaseBuffer()
 		plaintext.data, envelope.buffer = codec.Append(plaintext.data, message), acquireBatchBuffer()
-		envelope.buffer.data = s.view.Keys.AppendSealedRepair(envelope.buffer.data, associatedData, plaintext.data)
-		envelope.Sealed = envelope.buffer.data
+		envelope.setSealed(s.view.Keys, associatedData, plaintext.data)
 	})
 	return envelope
 }
@@ -67,6 +67,7 @@ func callMembers[Reply any, ReplyPointer element[Reply], Request any, RequestPoi
 		member := targets[index]
 		request := &batch[Request, RequestPointer]{elements: getBatch(member)}
 		sealed := s.sealMessage(messageType, getAssociatedData(messageType, s.Self.Member, member, false), request)
+		defer sealed.ReleaseBuffer()
 		var envelope Envelope
 		var reply batch[Reply, ReplyPointer]
 		if s.Call(ctx, placement.NodeID{Group: s.Self.Group, Member: member}, sealed, &envelope) == nil &&

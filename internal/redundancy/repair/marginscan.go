@@ -55,6 +55,14 @@ func (s *Scheduler) HandleStripeChange(key placement.KeyID) {
 	}
 }
 
+// stopRecording drops the changes until the next scan, which a new epoch needs anyway. Repair onto spares
+// changes most keys before that.
+func (t *marginTracker) stopRecording() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.changedKeys, t.isRecording = nil, false
+}
+
 // takeChangedKeys returns the keys since the last call, and whether these are all that changed.
 func (t *marginTracker) takeChangedKeys() (keys []placement.KeyID, isComplete bool) {
 	t.mutex.Lock()

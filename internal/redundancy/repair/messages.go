@@ -22,7 +22,13 @@ type Envelope struct {
 	buffer *batchBuffer
 }
 
-// ReleaseBuffer reuses the memory of a reply that has been sent. The call is optional.
+// setSealed seals plaintext into m.buffer.
+func (m *Envelope) setSealed(keys EpochKeys, associatedData, plaintext []byte) {
+	m.buffer.data = keys.AppendSealedRepair(m.buffer.data, associatedData, plaintext)
+	m.Sealed = m.buffer.data
+}
+
+// ReleaseBuffer reuses the memory of a message that has been sent. The call is optional.
 func (m *Envelope) ReleaseBuffer() {
 	m.buffer.releaseBuffer()
 	m.buffer, m.Sealed = nil, nil

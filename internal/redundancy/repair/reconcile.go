@@ -112,6 +112,7 @@ func (s *Scheduler) updateState() *groupState {
 	s.state.Store(state)
 	if state.view != nil && state.getBasis().epoch != previous.getBasis().epoch {
 		s.queue.expireUndecodableStripes()
+		s.margins.stopRecording()
 	}
 	if state.changesPlans(previous) {
 		s.queue.resumeKeys()

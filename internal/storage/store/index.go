@@ -141,9 +141,13 @@ func (x *index) listIDs(prefix uint16) (ids []ID) {
 	if x.count == 0 {
 		return nil
 	}
-	entries := x.getBucket(indexKey{high: uint64(prefix) << 48}).entries
-	for slot := range entries {
-		if entry := &entries[slot]; uint16(entry.key.high>>48) == prefix && entry.packedLocation != 0 {
+	b := x.getBucket(indexKey{high: uint64(prefix) << 48})
+	for slot := range b.entries {
+		if entry := &b.entries[slot]; uint16(entry.key.high>>48) == prefix && entry.packedLocation != 0 {
+			if ids == nil {
+				const prefixesPerBucket = 1 << (16 - bucketBitCount)
+				ids = make([]ID, 0, b.count*5/4/prefixesPerBucket+1)
+			}
 			var id ID
 			binary.BigEndian.PutUint64(id[:], entry.key.high)
 			binary.BigEndian.PutUint64(id[8:], entry.key.low)
