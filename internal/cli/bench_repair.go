@@ -81,6 +81,7 @@ func newRepairBenchCommand() *cobra.Command {
 	set.IntVar(&options.RepeatCount, "repeat", 1, "number of passes through --scenarios")
 	set.IntVar(&options.ProcessorCount, "processors", 0, "GOMAXPROCS of each node (default: all)")
 	set.IntVar(&options.SecretCount, "secrets", repairbench.FullSecretCount, "number of secrets in the group")
+	set.IntVar(&options.VersionCount, "versions", 1, "number of stored versions of each secret")
 	set.Int64Var(&options.BytesPerSecond, "budget", 0, "repair budget of the group in bytes per second (default: the nodes' default)")
 	set.StringSliceVar(&scenarios, "scenarios", allScenarios, "scenarios in order; with none, the command only seeds")
 	set.Float64Var(&options.ReadRate, "read-rate", 667, "reads per second")

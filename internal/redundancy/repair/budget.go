@@ -57,6 +57,27 @@ type Budget struct {
 	Limit float64
 }
 
+// NodeSize is what one member stores.
+type NodeSize struct {
+	RecordCount, ItemCount int
+	LiveBytes              int64
+}
+
+// countWrites estimates the latest and retained writes of the records. It is at least their number.
+func (s NodeSize) countWrites() int {
+	return max(s.RecordCount, s.ItemCount*placement.GroupSize/placement.SlotsPerStripe)
+}
+
+// EstimateLatestBytes returns the part of LiveBytes that belongs to latest versions. Retained ones must not
+// raise the budget: they take longer instead, so that they delay no request more.
+func (s NodeSize) EstimateLatestBytes() int64 {
+	return int64(float64(s.LiveBytes) * float64(s.RecordCount) / float64(max(s.countWrites(), 1)))
+}
+
+// EstimateLoadedRecords returns the number of records without history whose loading takes as long as a start.
+// A retained write costs less than half as much as a record.
+func (s NodeSize) EstimateLoadedRecords() int { return (s.RecordCount + s.countWrites()) / 2 }
+
 // GetDefaultBudget returns the budget of a group whose members each store recordCount
 // records, and storedBytes in all.
 func GetDefaultBudget(recordCount int, storedBytes int64) Budget {

@@ -25,3 +25,14 @@ func TestDefaultBudgetFollowsTheNodeSize(t *testing.T) {
 		require.InDelta(t, 360e6, actual.Limit, 0, testCase.name)
 	}
 }
+
+func TestRetainedVersionsLengthenTheDelayAndKeepThePace(t *testing.T) {
+	latest := NodeSize{RecordCount: 2_670_000, ItemCount: 1_869_000, LiveBytes: 1.8e9}
+	retaining := NodeSize{RecordCount: latest.RecordCount, ItemCount: 3 * latest.ItemCount, LiveBytes: 4.5e9}
+	require.Equal(t, latest.LiveBytes, latest.EstimateLatestBytes())
+	require.Equal(t, GetDefaultBudget(latest.RecordCount, latest.LiveBytes),
+		GetDefaultBudget(retaining.RecordCount, retaining.EstimateLatestBytes()))
+	require.Equal(t, latest.RecordCount, latest.EstimateLoadedRecords())
+	require.Equal(t, 2*latest.RecordCount, retaining.EstimateLoadedRecords())
+	require.Zero(t, NodeSize{}.EstimateLatestBytes())
+}

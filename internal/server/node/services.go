@@ -75,7 +75,8 @@ func (n *node) createServices(settings *config.Node) {
 	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots, GetView: n.agent.GetView}
 	n.degraded = n.newDegradedService()
 	getBudget := func() repair.Budget {
-		return repair.GetDefaultBudget(n.storage.Count(replica.TableRecords), n.storage.GetStatistics().LiveBytes)
+		size := n.getSize()
+		return repair.GetDefaultBudget(size.RecordCount, size.EstimateLatestBytes())
 	}
 	if settings.RepairBytesPerSecond > 0 {
 		groupCount := max(n.clusterMap.Get().CountActiveGroups(n.clusterMap.GetSite(n.self.Node.Group)), 1)
@@ -83,8 +84,15 @@ func (n *node) createServices(settings *config.Node) {
 		getBudget = func() repair.Budget { return repair.Budget{Pace: bytesPerSecond, Limit: bytesPerSecond} }
 	}
 	n.scheduler = repair.NewScheduler(n.agent, getBudget, func(members placement.MemberSet) time.Duration {
-		return cmp.Or(settings.RepairDelay, repair.GetDefaultDelay(members, n.storage.Count(replica.TableRecords)))
+		return cmp.Or(settings.RepairDelay, repair.GetDefaultDelay(members, n.getSize().EstimateLoadedRecords()))
 	})
+}
+
+func (n *node) getSize() repair.NodeSize {
+	return repair.NodeSize{
+		RecordCount: n.storage.Count(replica.TableRecords), ItemCount: n.storage.Count(replica.TableItems),
+		LiveBytes: n.storage.GetStatistics().LiveBytes,
+	}
 }
 
 func (n *node) sendMembership(member placement.MemberIndex, payload []byte) {

@@ -20,7 +20,7 @@ func (g *group) prepareSeeds(ctx context.Context) error {
 		return err
 	}
 	signature, _ := g.signer.SignMessage(executable)
-	name := fmt.Sprintf("secrets-%d-members-%010b-%x", g.SecretCount, g.Members, signature.Value[:4])
+	name := fmt.Sprintf("secrets-%dx%d-members-%010b-%x", g.SecretCount, g.VersionCount, g.Members, signature.Value[:4])
 	g.seedDirectory = filepath.Join(g.CacheDirectory, name)
 	if _, err := os.Stat(g.seedDirectory); !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -59,12 +59,14 @@ type secret struct {
 	key       placement.KeyID
 	stripe    int
 	positions placement.Positions
+	// versionCount is the number of its stored versions.
+	versionCount int
 }
 
 // getSecret returns the secret at index, which has a stripe in the measured group. Its path has
 // about 54 bytes, of which 24 differ from its neighbours'.
-func getSecret(clusterMap *placement.Map, index int) *secret {
-	s := &secret{index: index}
+func (g *group) getSecret(index int) *secret {
+	s, clusterMap := &secret{index: index, versionCount: g.VersionCount}, g.clusterMap
 	random := rand.NewPCG(uint64(index), 0)
 	prefix := fmt.Appendf(make([]byte, 0, 64), "tenants/%05d/users/%016x/keys/recovery-", index%50_000, random.Uint64())
 	for attempt, isPrimary := int64(0), false; !isPrimary; attempt++ {
@@ -93,11 +95,11 @@ func (s *secret) computeSplit(version uint64) (*sharing.Split, error) {
 	return sharing.SplitSecret(random, s.path, s.getWriteID(version), value)
 }
 
-// getItem returns one slot of split, the items of the current write of state.
-func (s *secret) getItem(state *register.State, split *sharing.Split, slot sharing.Slot) register.Item {
+// getItem returns one slot of split, the items of value.
+func (s *secret) getItem(value *register.Value, split *sharing.Split, slot sharing.Slot) register.Item {
 	return register.Item{
 		ItemHeader: register.ItemHeader{
-			Key: s.key, WriteID: state.WriteID, Birth: state.CreatedAt, Stripe: uint8(s.stripe), Slot: slot,
+			Key: s.key, WriteID: value.WriteID, Birth: value.CreatedAt, Stripe: uint8(s.stripe), Slot: slot,
 		},
 		Digests: split.Digests[s.stripe], Data: split.Items[s.stripe][slot],
 	}
@@ -109,14 +111,17 @@ func (s *secret) getNextProposal(state register.State, birth register.Timestamp)
 	state.Apply(&register.Command{
 		Kind: register.CommandPut, WriteID: s.getWriteID(state.Version + 1), Birth: birth, IssuedAt: birth,
 		Locations: register.GetHomeLocations(s.primaries),
+		Policy:    register.Policy{MaxVersions: uint8(s.versionCount), Retention: register.MaxRetention},
 	})
+	// A stable version beyond the limit would make the number of items unpredictable.
+	state.Retained = state.Retained[:min(len(state.Retained), s.versionCount-1)]
 	proposer := binary.BigEndian.Uint64(seed[len(sharing.WriteID{}):])
 	return register.Proposal{Ballot: register.Ballot{Time: birth + ballotDelay, Proposer: proposer}, State: state}
 }
 
-// getSeededProposal returns the unsigned proposal after 1 to maxSeededVersion writes.
+// getSeededProposal returns the unsigned proposal after 1 to maxSeededVersion writes, and one for each retained version.
 func (s *secret) getSeededProposal() (proposal register.Proposal) {
-	for writeIndex := range register.Timestamp(1 + s.index%maxSeededVersion) {
+	for writeIndex := range register.Timestamp(s.versionCount + s.index%maxSeededVersion) {
 		birth := seedTime + writeIndex*seededWriteInterval + register.Timestamp(s.index)
 		proposal = s.getNextProposal(proposal.State, birth)
 	}

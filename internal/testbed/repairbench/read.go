@@ -36,7 +36,7 @@ func (l *loadGenerator) readSecret(ctx context.Context, s *secret, state *regist
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for slot, data := range shares {
-		if data != nil && (err != nil || !bytes.Equal(data, s.getItem(state, split, sharing.Slot(slot)).Data)) {
+		if data != nil && (err != nil || !bytes.Equal(data, s.getItem(&state.Value, split, sharing.Slot(slot)).Data)) {
 			l.wrongShareCount++
 		}
 	}

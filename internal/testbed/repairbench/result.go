@@ -36,6 +36,8 @@ type Result struct {
 	FirstItemSeconds float64 `json:"first_item_seconds"`
 	RebuiltSeconds   float64 `json:"rebuilt_seconds"`
 	HealthySeconds   float64 `json:"healthy_seconds"`
+	// LatestSeconds ends when they have rebuilt as many items as the latest versions lack, which come first.
+	LatestSeconds float64 `json:"latest_seconds"`
 	// FirstOwnerSeconds and LastOwnerSeconds end when a survivor has scanned and repaired its keys.
 	FirstOwnerSeconds float64 `json:"first_owner_seconds"`
 	LastOwnerSeconds  float64 `json:"last_owner_seconds"`
@@ -84,7 +86,7 @@ const (
 )
 
 // newResult evaluates the snapshots before and after the fault.
-func newResult(scenario Scenario, quiet, snapshots []*snapshot) Result {
+func newResult(scenario Scenario, versionCount int, quiet, snapshots []*snapshot) Result {
 	before, last := quiet[len(quiet)-1], snapshots[len(snapshots)-1]
 	r := Result{Scenario: scenario, faultAt: before.takenAt, HealthySeconds: last.getSecondsSince(before)}
 	findSnapshot := func(matches func(*snapshot) bool) *snapshot {
@@ -101,6 +103,7 @@ func newResult(scenario Scenario, quiet, snapshots []*snapshot) Result {
 	r.ServingSeconds = findSnapshot(isServing).getSecondsSince(before)
 	r.FirstItemSeconds = findProgress(1).getSecondsSince(before)
 	r.RebuiltSeconds = findProgress(r.RebuiltItemCount).getSecondsSince(before)
+	r.LatestSeconds = findProgress(r.RebuiltItemCount / uint64(versionCount)).getSecondsSince(before)
 	var ownerSeconds []float64
 	for member := range placement.AllMembers.Remove(failingMember).All() {
 		ownerSeconds = append(ownerSeconds, findSnapshot(func(s *snapshot) bool {
@@ -212,8 +215,9 @@ func FormatText(results []Result) string {
 			r.Scenario, r.ServingSeconds, r.RebuiltItemCount, r.RebuiltSeconds, r.HealthySeconds)
 		fmt.Fprintf(&text, "  per item        CPU %.0f µs without the load, %.0f µs with it; %.0f repair bytes\n",
 			r.CPUMicrosecondsPerItem, r.CPUSeconds*1e6/float64(max(r.RebuiltItemCount, 1)), r.RepairBytesPerItem)
-		fmt.Fprintf(&text, "  owners          first item after %.1f s; finished after %.1f to %.1f s\n",
-			r.FirstItemSeconds, r.FirstOwnerSeconds, r.LastOwnerSeconds)
+		fmt.Fprintf(&text,
+			"  owners          first item after %.1f s; latest versions after %.1f s; finished after %.1f to %.1f s\n",
+			r.FirstItemSeconds, r.LatestSeconds, r.FirstOwnerSeconds, r.LastOwnerSeconds)
 		fmt.Fprintf(&text,
 			"  CPU             %.1f s, of which the load %.1f s; %.1f s per survivor, %.1f s on member %d\n",
 			r.CPUSeconds, r.LoadCPUSeconds, r.SurvivorCPUSeconds, r.FailingCPUSeconds, failingMember)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
 )
 
 const (
@@ -52,7 +53,7 @@ var AllScenarios = []Scenario{
 	ScenarioQuiet, ScenarioRestart, ScenarioReplace, ScenarioKill, ScenarioDeath, ScenarioRefill,
 }
 
-// Options configure [Run]. All machines need equal Addresses, LoadHost, SecretCount and
+// Options configure [Run]. All machines need equal Addresses, LoadHost, SecretCount, VersionCount and
 // BytesPerSecond, and copies of one AuthorityDirectory.
 type Options struct {
 	// Directory must not exist. It is removed at the end unless KeepsFiles is set.
@@ -75,6 +76,8 @@ type Options struct {
 	// ProcessorCount is GOMAXPROCS of each node, unless it is 0.
 	ProcessorCount int
 	SecretCount    int
+	// VersionCount is the number of stored versions of each secret.
+	VersionCount int
 	// BytesPerSecond is the group's repair budget; 0 selects the nodes' default.
 	BytesPerSecond int64
 	Scenarios      []Scenario
@@ -107,6 +110,8 @@ func (o *Options) validateOptions() error {
 		return errors.New("--dir is empty")
 	case o.SecretCount < 1 || o.BytesPerSecond < 0 || o.ProcessorCount < 0 || !(o.ReadRate > 0 && o.WriteRate > 0):
 		return errors.New("expected positive --secrets, --read-rate and --write-rate, and non-negative --budget and --processors")
+	case o.VersionCount < 1 || o.VersionCount > register.MaxVersionCount:
+		return fmt.Errorf("--versions is %d, expected 1 to %d", o.VersionCount, register.MaxVersionCount)
 	case o.RepeatCount < 1 || o.QuietDuration <= 0:
 		return fmt.Errorf("--repeat is %d and --quiet-duration %v, expected positive values",
 			o.RepeatCount, o.QuietDuration)

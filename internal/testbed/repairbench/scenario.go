@@ -126,7 +126,7 @@ func (d *driver) waitUntilHealthy(
 		if current.Problem == "" && len(current.Members) == members.Count() && mayEnd(current) {
 			return snapshots, nil
 		}
-		missingCount := current.countMissingItems(d.SecretCount)
+		missingCount := current.countMissingItems(d.SecretCount * d.VersionCount)
 		if time.Since(inspectedAt) > inspectionInterval {
 			d.Logger.Debug("waiting", "problem", current.Problem, "missing_items", missingCount)
 			_, err = d.applyAction(ctx, members, actionInspect)
@@ -140,8 +140,8 @@ func (d *driver) waitUntilHealthy(
 }
 
 // countMissingItems is too low by the items that await erasure.
-func (s *snapshot) countMissingItems(secretCount int) int {
-	count := secretCount * placement.SlotsPerStripe
+func (s *snapshot) countMissingItems(writeCount int) int {
+	count := writeCount * placement.SlotsPerStripe
 	for _, node := range s.Nodes {
 		if node != nil {
 			count -= int(node.ItemCount)
@@ -177,7 +177,7 @@ func (d *driver) repairOntoSpares(ctx context.Context) error {
 	if _, err := d.applyAction(ctx, placement.MemberSet(0).Add(failingMember), actionKill); err != nil {
 		return err
 	}
-	hasAllItems := func(current *snapshot) bool { return current.countMissingItems(d.SecretCount) == 0 }
+	hasAllItems := func(current *snapshot) bool { return current.countMissingItems(d.SecretCount*d.VersionCount) == 0 }
 	_, err := d.waitUntilHealthy(ctx, placement.AllMembers.Remove(failingMember), hasAllItems)
 	return err
 }
@@ -212,7 +212,7 @@ func (d *driver) runScenario(ctx context.Context, scenario Scenario) (Result, er
 	}
 	// Once the superseded items are erased, the count checks the nodes' report of their health.
 	hasAllItems := func(current *snapshot) bool {
-		surplusCount := -int64(current.countMissingItems(d.SecretCount))
+		surplusCount := -int64(current.countMissingItems(d.SecretCount * d.VersionCount))
 		return surplusCount >= 0 && surplusCount <= load.unreferencedItemCount.Load()
 	}
 	settled, err := d.waitUntilHealthy(ctx, members, hasAllItems)
@@ -252,10 +252,10 @@ func (d *driver) measureUnderLoad(
 		if scenario == ScenarioQuiet {
 			return time.Since(before.takenAt) > d.QuietDuration
 		}
-		return current.Epoch != before.Epoch && current.countMissingItems(d.SecretCount) <= 0
+		return current.Epoch != before.Epoch && current.countMissingItems(d.SecretCount*d.VersionCount) <= 0
 	})
 	if err != nil {
 		return Result{}, err
 	}
-	return newResult(scenario, quiet, snapshots), nil
+	return newResult(scenario, d.VersionCount, quiet, snapshots), nil
 }

@@ -95,7 +95,7 @@ func (g *group) seedDisks(ctx context.Context) (err error) {
 	for start := 0; start < g.SecretCount && workerContext.Err() == nil; start += seedChunkSize {
 		workers.Go(func() error {
 			for index := start; index < min(start+seedChunkSize, g.SecretCount); index++ {
-				if err := g.seedSecret(&disks, getSecret(g.clusterMap, index)); err != nil {
+				if err := g.seedSecret(&disks, g.getSecret(index)); err != nil {
 					return err
 				}
 			}
@@ -110,27 +110,34 @@ func (g *group) seedDisks(ctx context.Context) (err error) {
 	return errors.Join(workers.Wait(), ctx.Err())
 }
 
-func (g *group) seedSecret(disks *[placement.GroupSize]*seededDisk, s *secret) (err error) {
-	var split *sharing.Split
+func (g *group) seedSecret(disks *[placement.GroupSize]*seededDisk, s *secret) error {
 	record := &register.Record{Path: s.path, Committed: s.getSeededProposal()}
 	record.Committed.Sign(g.signer, s.path)
-	state := &record.Committed.State
-	for position, member := range s.positions {
-		if disks[member] == nil {
-			continue
-		}
+	for member := range g.Members.All() {
 		if err := disks[member].replica.MergeRecord(record); err != nil {
 			return err
 		}
-		if position >= placement.SlotsPerStripe {
+	}
+	for value := range record.Committed.State.AllWrites() {
+		if err := seedItems(disks, s, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func seedItems(disks *[placement.GroupSize]*seededDisk, s *secret, value *register.Value) (err error) {
+	var split *sharing.Split
+	for slot, member := range s.positions[:placement.SlotsPerStripe] {
+		if disks[member] == nil {
 			continue
 		}
 		if split == nil {
-			if split, err = s.computeSplit(state.Version); err != nil {
+			if split, err = s.computeSplit(value.Version); err != nil {
 				return err
 			}
 		}
-		item := s.getItem(state, split, sharing.Slot(position))
+		item := s.getItem(value, split, sharing.Slot(slot))
 		if err := disks[member].replica.AddVerifiedItem(&item, ""); err != nil {
 			return err
 		}

@@ -79,7 +79,7 @@ func (w *stripeWrite) storeItems(ctx context.Context) (isStored bool) {
 		rpc.RunAll(len(stored), func(slot int) {
 			stored[slot] = stored[slot] || w.callVoter(ctx, w.holders[slot], &register.StoreRequest{
 				PrepareRequest: register.PrepareRequest{Path: w.path, Ballot: w.proposal.Ballot},
-				Item:           w.getItem(&w.proposal.State, w.split, sharing.Slot(slot)),
+				Item:           w.getItem(&w.proposal.State.Value, w.split, sharing.Slot(slot)),
 			})
 		})
 		if !slices.Contains(stored[:], false) {
