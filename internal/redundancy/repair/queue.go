@@ -249,8 +249,9 @@ func (q *queue) takeKeys(now time.Time, limit int) (keys []stripeID) {
 	return keys
 }
 
-// takeListedKeys is takeKeys for the keys of a scan, which it overwrites. It omits and requeues those that are
-// in a step. hasQueuedKeys is true if one of the others was queued, and so may differ from the survey.
+// takeListedKeys is takeKeys for the keys of a scan, which it overwrites. It omits those that are in a step,
+// and requeues them with their retained writes.
+// hasQueuedKeys is true if one of the others was queued, and so may differ from the survey.
 func (q *queue) takeListedKeys(listed []stripeID) (keys []stripeID, hasQueuedKeys bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -259,7 +260,7 @@ func (q *queue) takeListedKeys(listed []stripeID) (keys []stripeID, hasQueuedKey
 		entry, isPresent := q.getEntry(key)
 		if entry.state != entryTaken {
 			entry.state, keys, hasQueuedKeys = entryTaken, append(keys, key), hasQueuedKeys || isPresent
-		} else if entry.isRequeued = true; entry.isListed {
+		} else if entry.isRequeued, entry.writeTag = true, 0; entry.isListed {
 			// The step is of an earlier scan, so the end of this scan does not wait for it.
 			q.setCounts(key, &entry, stripeCounts{isUnverified: true})
 		}

@@ -154,3 +154,20 @@ func TestHandoffReturnsAfterAPutHasReplacedItsWrite(t *testing.T) {
 		require.Equal(t, g.names[0].WriteID, commands[0].WriteID)
 	})
 }
+
+// The scan that first listed the key is replaced before it reaches the retained writes.
+func TestKeyThatAScanOmitsGetsItsRetainedWritesQueued(t *testing.T) {
+	var stripes queue
+	latest, retained, now := stripeID{}, stripeID{WriteID: sharing.WriteID{1}}, time.Now()
+	finding := &Finding{subject: subject{isResolved: true, retained: []stripeID{retained}}, HasProgressed: true}
+	stripes.takeListedKeys([]stripeID{latest})
+	stripes.finishStep(finding, now)
+	require.Equal(t, []stripeID{latest}, stripes.takeKeys(now, 10))
+	listed, _ := stripes.takeListedKeys([]stripeID{latest})
+	require.Empty(t, listed)
+	finding.IsComplete = true
+	stripes.finishStep(finding, now)
+	require.Equal(t, []stripeID{latest}, stripes.takeKeys(now, 10))
+	stripes.finishStep(finding, now)
+	require.Equal(t, []stripeID{retained}, stripes.takeKeys(now, 10))
+}
