@@ -24,7 +24,7 @@ const (
 	// These bound the tasks of one node that are in progress. A lying node gets no more.
 	maxRelayedCount     = 1024
 	maxMaintenanceCount = 128
-	// maxReturnCount bounds the handoffs that a yielding worker ends at once. Under any load it keeps 1/128 of it.
+	// maxReturnCount bounds the handoffs that a yielding worker ends at once. Under any load it keeps a few of them.
 	maxReturnCount = 1024
 )
 
