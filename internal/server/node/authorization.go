@@ -155,13 +155,26 @@ func (n *node) sharesRange(peer *identity.Peer, index placement.RangeIndex) bool
 }
 
 // authorizeRead does not consult the record, so a denial does not reveal whether
-// the path exists. The zero key is a probe of the node's readiness.
+// the path exists. The zero key is a probe of the node's readiness. It sets request.MayReadHistory.
 func (n *node) authorizeRead(peer *identity.Peer, request *register.ReadRequest) error {
-	if peer.Rights.AllowsEverywhere(access.Read) || request.Key == (placement.KeyID{}) {
+	if request.MayReadHistory = peer.Rights.AllowsEverywhere(access.Read | access.History); request.MayReadHistory {
 		return nil
 	}
-	if peer.GetPermissions(request.Path)&access.Read == 0 || n.clusterMap.HashPath(request.Path) != request.Key {
+	// Only a request for a version or a write can name a replaced one.
+	isLatest := request.Version == 0 && request.WriteID == sharing.WriteID{}
+	if isLatest && (peer.Rights.AllowsEverywhere(access.Read) || request.Key == placement.KeyID{}) {
+		return nil
+	}
+	var permissions access.Permission
+	if n.clusterMap.HashPath(request.Path) == request.Key {
+		permissions = peer.GetPermissions(request.Path)
+	}
+	request.MayReadHistory = permissions&access.History != 0
+	switch {
+	case permissions&access.Read == 0 && !peer.Rights.AllowsEverywhere(access.Read):
 		return newDenial(peer, "read this path")
+	case request.Version != 0 && !request.MayReadHistory:
+		return newDenial(peer, "read the history of this path")
 	}
 	return nil
 }
@@ -228,20 +241,42 @@ func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register
 	if granted == 0 {
 		return newDenial(peer, "change this path")
 	}
-	if proposal == nil || granted == signing.ChangePermissions || proposal.State.IsReadable() == (granted == access.Write) {
+	if proposal == nil || granted == signing.ChangePermissions {
+		return nil
+	}
+	proposed := &proposal.State
+	if granted == access.Write && proposed.IsReadable() || granted == access.Delete && !addsReadableVersion(proposed, nil) {
 		return nil
 	}
 	// A failed check-and-set proposes the value that it found. If this node lacks
 	// that value, the writer needs a [register.Origin] or a delegate.
 	record, err := n.replica.GetRecord(n.clusterMap.HashPath(path))
-	if err == nil {
-		// A dealer also refreshes a soft-deleted secret, which leaves its deletion unchanged.
-		latest, proposed := &record.GetLatest().State.Value, &proposal.State.Value
-		if *latest == *proposed || latest.IsSoftDeleted() && granted == access.Write && latest.IsLogicallyEqual(proposed) {
-			return nil
-		}
+	if latest := &record.GetLatest().State; err == nil &&
+		(granted == access.Write && keepsDeletion(proposed.Value, &latest.Value) ||
+			granted == access.Delete && !addsReadableVersion(proposed, latest)) {
+		return nil
 	}
 	return newDenial(peer, "%v this path", signing.ChangePermissions&^granted)
+}
+
+// keepsDeletion reports whether proposed differs from latest at most by its custom metadata, and by the
+// refresh of a soft-deleted secret.
+func keepsDeletion(proposed register.Value, latest *register.Value) bool {
+	proposed.CustomMetadata = latest.CustomMetadata
+	return proposed == *latest || latest.IsSoftDeleted() && latest.IsLogicallyEqual(&proposed)
+}
+
+// addsReadableVersion reports whether proposed has a readable version that known, which may be nil, lacks.
+func addsReadableVersion(proposed, known *register.State) bool {
+	for value := range proposed.AllWrites() {
+		if !value.IsReadable() {
+			continue
+		}
+		if known == nil || known.FindVersion(value.Version) == nil || *known.FindVersion(value.Version) != *value {
+			return true
+		}
+	}
+	return false
 }
 
 // authorizeAccept also permits a proposer the value of an origin that it could write back, unless
