@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -55,6 +56,7 @@ type registerState struct {
 }
 
 func buildProblem(operations []Operation) (porcupine.Model, []porcupine.Operation) {
+	operations = slices.DeleteFunc(slices.Clone(operations), Operation.isVersioned)
 	var history []porcupine.Operation
 	counts := map[uint64]observationCounts{}
 	isDeleteFinal := !hasUndelete(operations)

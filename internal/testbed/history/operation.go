@@ -31,6 +31,8 @@ const (
 	Succeeded Outcome = "succeeded"
 	// Deleted is a get that found its version deleted, or an undelete that found no secret to restore.
 	Deleted Outcome = "deleted"
+	// Absent is a get of a version that is unwritten, evicted or expired.
+	Absent Outcome = "absent"
 	// Conflict is a check-and-set that found another version.
 	Conflict Outcome = "conflict"
 	// Refused never takes effect.
@@ -50,6 +52,8 @@ type Operation struct {
 	// Version is the version written or read, or the current version of a conflict.
 	Version         uint64 `json:"version,omitempty"`
 	ExpectedVersion uint64 `json:"expected_version,omitempty"`
+	// TargetVersion, unless 0, is the version that a get, delete, undelete or destroy names. See [CheckVersions].
+	TargetVersion uint64 `json:"target_version,omitempty"`
 	// Retention is the time after its call for which a delete must stay reversible.
 	Retention time.Duration `json:"retention_ns,omitempty"`
 }
@@ -58,6 +62,9 @@ func (o Operation) String() string {
 	request := string(o.Kind)
 	if o.Kind == CheckAndSet {
 		request += fmt.Sprintf("(%d)", o.ExpectedVersion)
+	}
+	if o.isVersioned() {
+		request += fmt.Sprintf(" of version %d", o.TargetVersion)
 	}
 	return fmt.Sprintf("%s: %s, version %d, value %d", request, o.Outcome, o.Version, o.Value)
 }

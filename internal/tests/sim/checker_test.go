@@ -90,7 +90,7 @@ type stripeRecord struct {
 
 func (r *writeRecord) isSuperseded() bool {
 	state := &r.path.chosen.State
-	return r.version != 0 && r.version <= state.Version && !state.IsCurrent(r.id)
+	return r.version != 0 && r.version <= state.Version && !state.HasWrite(r.id)
 }
 
 // checker observes the messages, disks and epochs of a run. It keeps the first violation.
@@ -133,9 +133,9 @@ func (c *checker) checkRequest(x *exchange) {
 		if request.IsChosen {
 			c.checkChosenState(c.world.findPath(request.Path), request.Proposal.Ballot, &request.Proposal.State)
 		}
-		if request.Proposal.State.HasSecret() {
-			c.recordSkippedStripe(&request.Proposal.State)
-			c.checkDispersal(request.Proposal.State.WriteID)
+		for value := range request.Proposal.State.AllWrites() {
+			c.recordSkippedStripe(value)
+			c.checkDispersal(value.WriteID)
 		}
 	case protocol.TypeCommit:
 		request := decodeRequest[register.CommitNotice](x)
@@ -176,9 +176,11 @@ func (c *checker) checkDispersal(writeID sharing.WriteID) {
 
 func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, state *register.State) {
 	c.checkVersion(path, register.Proposal{Ballot: ballot, State: *state})
-	write := c.writes[state.WriteID]
-	if write != nil {
-		write.version = state.Version
+	for _, version := range state.Retained {
+		c.checkVersion(path, register.Proposal{Ballot: ballot, State: register.State{Value: version.Value}})
+	}
+	for value := range state.AllVersions() {
+		c.writes[value.WriteID].version = value.Version
 	}
 	if !ballot.IsAbove(path.chosen.Ballot) {
 		return
@@ -189,11 +191,12 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
 	}
 	c.checkDeletion(path, state)
+	c.checkRetention(path, state)
 	path.recordLateCommands(state)
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
 	c.checkQuorums(path)
-	if write != nil {
-		c.checkErasure(write)
+	for value := range state.AllWrites() {
+		c.checkErasure(c.writes[value.WriteID])
 	}
 }
 
@@ -270,9 +273,9 @@ func (c *checker) checkErasedItem(m *machine, id store.ID) {
 
 // checkErasure requires that a write that a home has erased is not current in its group, then or later.
 func (c *checker) checkErasure(write *writeRecord) {
-	state := &write.path.chosen.State
+	value := write.path.chosen.State.FindWrite(write.id)
 	for _, group := range write.groups {
-		if home := group.erasedBy; home != nil && state.IsCurrent(write.id) && state.Locations.NamesGroup(home.id.Group) {
+		if home := group.erasedBy; home != nil && value != nil && value.Locations.NamesGroup(home.id.Group) {
 			c.reportViolation(errErasedCurrent, "node %v, write %x", home.id, write.id[:4])
 		}
 	}
@@ -296,4 +299,5 @@ func (c *checker) checkHistory(path *pathRecord) {
 	if verdict := history.CheckHistory(operations, time.Minute); verdict != history.Linearizable {
 		c.reportViolation(errNotLinearizable, "verdict for %s is %q", path.name, verdict)
 	}
+	c.checkVersionHistory(path, operations)
 }

@@ -55,15 +55,24 @@ func (c *client) scheduleOperation() {
 		if w.drawEvent(w.readRate) {
 			kind = history.Get
 		}
-		c.runRequest(path, kind, timeout, func(history.Outcome) { c.scheduleOperation() })
+		c.runVersionRequest(path, kind, w.drawTargetVersion(path, kind), timeout, func(history.Outcome) { c.scheduleOperation() })
 	})
 }
 
 // runRequest performs one operation and records it in the history of path. The
 // record is indeterminate or refused until the operation returns.
 func (c *client) runRequest(path *pathRecord, kind history.Kind, timeout time.Duration, onDone func(history.Outcome)) {
+	c.runVersionRequest(path, kind, 0, timeout, onDone)
+}
+
+// runVersionRequest is runRequest for targetVersion, unless that is 0.
+func (c *client) runVersionRequest(
+	path *pathRecord, kind history.Kind, targetVersion uint64, timeout time.Duration, onDone func(history.Outcome),
+) {
 	w := c.world
-	operation := &history.Operation{Kind: kind, Outcome: history.Indeterminate, CalledAt: w.now, ReturnedAt: w.now}
+	operation := &history.Operation{
+		Kind: kind, TargetVersion: targetVersion, Outcome: history.Indeterminate, CalledAt: w.now, ReturnedAt: w.now,
+	}
 	path.operations = append(path.operations, operation)
 	w.logEvent("client %d calls %s %s", c.host, kind, path.name)
 	finish := func(outcome history.Outcome, version uint64) {
@@ -78,14 +87,21 @@ func (c *client) runRequest(path *pathRecord, kind history.Kind, timeout time.Du
 	}
 	if kind == history.Get {
 		operation.Outcome = history.Refused
-		c.startTask(func() { finish(c.readPath(path, operation, timeout)) })
+		read := c.readPath
+		if targetVersion != 0 {
+			read = c.readVersion
+		}
+		c.startTask(func() { finish(read(path, operation, timeout)) })
 		return
 	}
-	command := register.Command{Kind: register.CommandPut}
+	command := register.Command{Kind: register.CommandPut, Policy: w.policy}
 	if kind == history.Put || kind == history.CheckAndSet {
 		operation.Value = w.random.Uint64() | 1
 	} else {
 		command = c.newActionCommand(path, kind)
+	}
+	if targetVersion != 0 {
+		command.Versions = []uint64{targetVersion}
 	}
 	// A short retention can end at any time, because the clocks of the voters jump.
 	if command.Retention == register.Timestamp(longRetention.Microseconds()) {

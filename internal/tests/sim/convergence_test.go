@@ -65,10 +65,6 @@ func (w *world) findDivergence() error {
 func (w *world) findPathDivergence(path *pathRecord) error {
 	layout, state := w.clusterMap.GetLayout(path.key), &path.chosen.State
 	for stripe := range layout.Primaries {
-		mustBeWhole := state.HasSecret() && !w.checker.writes[state.WriteID].isStripeBeyondRepair(stripe)
-		if mustBeWhole && state.Locations[stripe].GetHolder() != layout.Primaries[stripe] {
-			return fmt.Errorf("stripe %d of write %x is not in its primary group", stripe, state.WriteID[:4])
-		}
 		for position := range placement.GroupSize {
 			n := w.getMachine(layout.GetNode(stripe, position)).life
 			record, err := n.replica.GetRecord(path.key)
@@ -76,9 +72,26 @@ func (w *world) findPathDivergence(path *pathRecord) error {
 			if !record.IsSettled() || record.Committed.Ballot != path.chosen.Ballot {
 				return fmt.Errorf("node %v has committed %v and floor %v, expected %v", n.identity, record.Committed.Ballot, record.GetFloor(), path.chosen.Ballot)
 			}
-			if mustBeWhole && position < placement.SlotsPerStripe && !n.replica.HasItem(state.WriteID) {
-				return fmt.Errorf("node %v lacks slot %d of write %x", n.identity, position, state.WriteID[:4])
+		}
+		for value := range state.AllWrites() {
+			if err := w.findIncompleteStripe(&layout, value, stripe); err != nil {
+				return fmt.Errorf("version %d of %d: %w", value.Version, state.Version, err)
 			}
+		}
+	}
+	return nil
+}
+
+func (w *world) findIncompleteStripe(layout *placement.Layout, value *register.Value, stripe int) error {
+	if w.checker.writes[value.WriteID].isStripeBeyondRepair(stripe) {
+		return nil
+	}
+	if value.Locations[stripe].GetHolder() != layout.Primaries[stripe] {
+		return fmt.Errorf("stripe %d of write %x is not in its primary group", stripe, value.WriteID[:4])
+	}
+	for position := range placement.SlotsPerStripe {
+		if n := w.getMachine(layout.GetNode(stripe, position)).life; !n.replica.HasItem(value.WriteID) {
+			return fmt.Errorf("node %v lacks slot %d of write %x", n.identity, position, value.WriteID[:4])
 		}
 	}
 	return nil
@@ -98,10 +111,14 @@ func (w *world) findOrphan(m *machine) error {
 		write := w.checker.writes[sharing.WriteID(id)]
 		state := &write.path.chosen.State
 		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
-		if state.HasSecret() && !state.IsCurrent(write.id) && w.isSlotLost(w.checker.writes[state.WriteID], m.getItem(id)) {
-			continue // The item stays until its successor is verified.
+		isLost := func(successor *register.Value) bool {
+			return successor != nil && w.isSlotLost(successor, m.getItem(id))
 		}
-		if !state.IsCurrent(write.id) || !state.Locations.NamesGroup(m.id.Group) && !w.isSlotLost(write, m.getItem(id)) {
+		value := state.FindWrite(write.id)
+		if value == nil && (isLost(state.FindSuccessor(write.version)) || isLost(state.FindSuccessor(0))) {
+			continue // The item stays until its successor is verified. A node may not know its version.
+		}
+		if value == nil || !value.Locations.NamesGroup(m.id.Group) && !isLost(value) {
 			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
 		}
 	}
@@ -116,8 +133,8 @@ func (m *machine) getItem(id store.ID) *register.Item {
 
 // isSlotLost reports whether faults have put the stripe of item beyond repair, and the slot's
 // present home lacks it. Only then may a former holder keep item.
-func (w *world) isSlotLost(write *writeRecord, item *register.Item) bool {
-	group := write.path.chosen.State.Locations[item.Stripe].GetHolder()
+func (w *world) isSlotLost(value *register.Value, item *register.Item) bool {
+	write, group := w.checker.writes[value.WriteID], value.Locations[item.Stripe].GetHolder()
 	home := w.getMachine(placement.NodeID{Group: group, Member: placement.GetPositions(write.path.key, group)[item.Slot]})
 	return write.isStripeBeyondRepair(int(item.Stripe)) &&
 		(w.clusterMap.IsRemoved(group) || !home.disk.Has(replica.TableItems, store.ID(write.id)))
@@ -144,8 +161,10 @@ func (w *world) findSpareCopy() error {
 		for stripe := range layout.Primaries {
 			for position := placement.SlotsPerStripe; position < placement.GroupSize; position++ {
 				n := w.getMachine(layout.GetNode(stripe, position)).life
-				if n.replica.HasItem(state.WriteID) && !w.checker.writes[state.WriteID].isStripeBeyondRepair(stripe) {
-					return fmt.Errorf("spare %v keeps an item of write %x", n.identity, state.WriteID[:4])
+				for value := range state.AllVersions() {
+					if n.replica.HasItem(value.WriteID) && !w.checker.writes[value.WriteID].isStripeBeyondRepair(stripe) {
+						return fmt.Errorf("spare %v keeps an item of write %x", n.identity, value.WriteID[:4])
+					}
 				}
 			}
 		}
@@ -158,6 +177,7 @@ func (w *world) findSpareCopy() error {
 func (w *world) checkAvailability() {
 	c := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
 	c.liveMap.Install(w.clusterMap)
+	c.checkVersionAvailability()
 	for _, kind := range []history.Kind{history.Get, history.Put, history.Get} {
 		pendingCount := len(w.paths)
 		for _, path := range w.paths {

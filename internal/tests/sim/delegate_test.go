@@ -83,7 +83,7 @@ func (w *world) advanceWorkerClocks() {
 	for _, m := range w.listSurvivingMachines() {
 		for _, id := range m.disk.tables.listIDs(replica.TableItems) {
 			write := w.checker.writes[sharing.WriteID(id)]
-			if !write.path.chosen.State.IsCurrent(write.id) && !w.hasWitnesses(write) {
+			if !write.path.chosen.State.HasWrite(write.id) && !w.hasWitnesses(write) {
 				birth = max(birth, m.getItem(id).Birth)
 			}
 		}

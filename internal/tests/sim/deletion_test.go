@@ -35,6 +35,9 @@ func (w *world) drawWriteKind() history.Kind {
 	kinds := []history.Kind{history.Put, history.Put, history.Put, history.CheckAndSet, history.CheckAndSet, history.Destroy}
 	if w.seed >= firstDeletionSeed {
 		kinds = append(kinds[2:5], history.Delete, history.Delete, history.Delete, history.Undelete, history.Undelete)
+		if w.hasHistory() {
+			kinds = append(kinds, history.Put, history.Put, history.Put, history.Put)
+		}
 		if w.seed%3 == 0 {
 			kinds = append(kinds, history.Destroy)
 		}
@@ -74,14 +77,14 @@ func (c *checker) checkDeletion(path *pathRecord, state *register.State) {
 	}
 }
 
-// findOverdueExpiry returns an error if path is soft-deleted although every node's clock has passed its retention time.
+// findOverdueExpiry returns an error if path has a write although every node's clock has passed its retention time.
 func (w *world) findOverdueExpiry(path *pathRecord) error {
-	state := &path.chosen.State
+	dueAt, hasExpiry := path.chosen.State.FindNextExpiry()
 	isRetained := func(m *machine) bool {
-		return register.Timestamp(m.life.getWallClock().Microseconds()) < state.RetainedUntil
+		return register.Timestamp(m.life.getWallClock().Microseconds()) < dueAt
 	}
-	if state.IsSoftDeleted() && !slices.ContainsFunc(w.listSurvivingMachines(), isRetained) {
-		return fmt.Errorf("the soft deletion until %d has not expired", state.RetainedUntil)
+	if hasExpiry && !slices.ContainsFunc(w.listSurvivingMachines(), isRetained) {
+		return fmt.Errorf("the write that is retained until %d has not expired", dueAt)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func TestLyingNodes(t *testing.T) {
 // a vote, because random partitions exceed the bound for that in docs/threat-model.md; see denial_test.go.
 
 func (w *world) selectLiars() {
-	for group := 0; group < len(w.clusterMap.Groups) && w.seed >= firstLiarSeed; group++ {
+	for group := 0; group < len(w.clusterMap.Groups) && w.hasLiars(); group++ {
 		liar := w.listMachines(placement.GroupID(group), w.drawMembers(1))[0]
 		w.liars |= 1 << liar.host
 		w.logEvent("%v lies", liar.id)
@@ -84,6 +84,9 @@ func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
 		path := decodeRequest[register.ReadRequest](x).Path
 		if path == "" {
 			return honest // The request is a probe.
+		}
+		if reply.History != nil && w.drawEvent(0.5) {
+			return forgeHistory(reply)
 		}
 		forged := w.forgeProposal(w.findPath(path), reply.Floor, reply.Floor.Time+lead)
 		changed := &register.ReadReply{Voter: reply.Voter, Role: reply.Role, IsReady: reply.IsReady, Floor: forged.Ballot, Shares: reply.Shares}

@@ -112,7 +112,7 @@ func (w *world) destroyLostGroup() {
 	}
 	for _, write := range w.checker.writes {
 		if record := &write.groups[lost.id]; record.hasReceived {
-			if record.isBeyondRepair = true; write.path.chosen.State.IsCurrent(write.id) {
+			if record.isBeyondRepair = true; write.path.chosen.State.HasWrite(write.id) {
 				w.counters[counterLostStripes]++
 			}
 		}
@@ -120,9 +120,9 @@ func (w *world) destroyLostGroup() {
 }
 
 // recordSkippedStripe permits a refresh to omit the stripe that a removed group holds.
-func (c *checker) recordSkippedStripe(state *register.State) {
-	write := c.writes[state.WriteID]
-	for stripe, location := range state.Locations {
+func (c *checker) recordSkippedStripe(value *register.Value) {
+	write := c.writes[value.WriteID]
+	for stripe, location := range value.Locations {
 		group := location.GetHolder()
 		if record := &write.groups[group]; write.previous != nil && c.world.clusterMap.IsRemoved(group) && !record.hasReceived {
 			c.world.counters[counterPartialRefresh]++

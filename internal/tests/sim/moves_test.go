@@ -73,7 +73,9 @@ func (w *world) startOperator() {
 		}
 		// A later run must not hide a write that these passes missed.
 		for _, path := range w.paths {
-			o.ignoredWrites = append(o.ignoredWrites, path.chosen.State.WriteID)
+			for value := range path.chosen.State.AllVersions() {
+				o.ignoredWrites = append(o.ignoredWrites, value.WriteID)
+			}
 		}
 		finished := w.clusterMap.CreateSuccessor()
 		finished.Moves = nil
@@ -159,14 +161,18 @@ func (o *operator) waitForInheritance() {
 	}
 }
 
-// moveSecrets performs one step for each path that a node reports, and returns their number.
+// moveSecrets performs one step for each version that a node reports, and returns their number.
 func (o *operator) moveSecrets() int {
 	w := o.world
 	var ranges []placement.RangeIndex
 	for index := range placement.RangeIndex(rangeCount) {
 		ranges = append(ranges, index)
 	}
-	var paths []string
+	type pathVersion struct {
+		path    string
+		version uint64
+	}
+	var moved []pathVersion
 	for _, index := range w.random.Perm(len(w.machines)) {
 		n := w.machines[index].life
 		if n == nil || n.liveMap.Get() != w.clusterMap || w.clusterMap.IsRemoved(n.identity.Group) {
@@ -183,13 +189,17 @@ func (o *operator) moveSecrets() int {
 			return reply.Next, nil
 		})
 		for _, entry := range entries {
-			if !slices.Contains(paths, entry.Path) && !slices.Contains(o.ignoredWrites, entry.Value.WriteID) {
-				paths = append(paths, entry.Path)
+			name := pathVersion{path: entry.Path}
+			if w.hasHistory() {
+				name.version = entry.Value.Version
+			}
+			if !slices.Contains(moved, name) && !slices.Contains(o.ignoredWrites, entry.Value.WriteID) {
+				moved = append(moved, name)
 				o.moveKey(n.identity, w.findPath(entry.Path), &entry.Value)
 			}
 		}
 	}
-	return len(paths)
+	return len(moved)
 }
 
 func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *register.Value) {
@@ -201,10 +211,14 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 		outcome, err := o.dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name, WriteID: value.WriteID, IsBeforeMove: true})
 		w.logEvent("refresh of %s before its move: %q, error %v", path.name, outcome, err)
 	}
-	if write := w.checker.writes[value.WriteID]; w.now > faultPeriod && path.chosen.State.IsCurrent(write.id) && (write.isBeyondRepair() || w.hasCycle(path, value)) {
-		// The simulation has no rebuild, so a new version replaces a write that needs one.
+	if write := w.checker.writes[value.WriteID]; w.now > faultPeriod && path.chosen.State.HasWrite(write.id) && (write.isBeyondRepair() || w.hasCycle(path, value)) {
+		// The simulation has no rebuild, so a new version replaces a write that needs one, and a destroy ends it.
+		kind, version := history.Put, uint64(0)
+		if w.hasHistory() && path.knownVersion > value.Version {
+			kind, version = history.Destroy, value.Version
+		}
 		o.awaitCallback(func(callback func()) {
-			(&client{endpoint: o.endpoint}).runRequest(path, history.Put, defaultTimeout, func(history.Outcome) { callback() })
+			(&client{endpoint: o.endpoint}).runVersionRequest(path, kind, version, defaultTimeout, func(history.Outcome) { callback() })
 		})
 	}
 	down := w.drawMembers(drawElement(w, []int{0, 0, 1, 3}))

@@ -70,6 +70,15 @@ var mutations = []struct {
 	{"soft delete: ignore an undelete", []replacement{
 		{"core/register/command.go", "s.applyUndelete(command)", ""},
 	}, errNotLinearizable},
+	{"history: erase a retained version", []replacement{
+		{"storage/replica/retirement.go", "case kept == nil:", "case kept != &current.Value:"},
+	}, errErasedCurrent},
+	{"history: evict one version early", []replacement{
+		{"core/register/history.go", "s.Version-candidate.Version < limit", "s.Version-candidate.Version+1 < limit"},
+	}, errErasedCurrent},
+	{"history: read the latest version instead", []replacement{
+		{"core/register/evidence.go", "ownHistory, e.selection.Version)", "ownHistory, 0)"},
+	}, errNotLinearizable},
 	{"liar: believe one commit in a read", []replacement{
 		{"core/register/evidence.go", "isWitnessed(c.committers)", "c.committers != (placement.VoterSet{})"},
 	}, errNotLinearizable},
@@ -164,6 +173,7 @@ func planSearch(name string, expected error) (arguments []string, failurePattern
 	scenario, _, _ := strings.Cut(name, ":")
 	firstSeed := map[string]int{
 		"rollback": firstRollbackSeed, "map change": firstMoveSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed,
+		"history": firstHistorySeed,
 	}[scenario]
 	seeds := fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount)
 	return []string{"-run", "^TestSeeds$", ".", "-seeds", seeds, "-max-failures", "1", "-class", expected.Error()},

@@ -44,7 +44,9 @@ func (w *world) startDealer(host hostIndex) {
 			}
 			path := drawElement(w, w.paths)
 			dealer.Map = e.liveMap.Get()
-			outcome, err := dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name, MayHandOff: true})
+			outcome, err := dealer.RefreshPath(context.Background(), refresh.Target{
+				Path: path.name, WriteID: w.drawRefreshedWrite(path), MayHandOff: true,
+			})
 			switch w.logEvent("dealer %d returns %s %q, error %v", host, path.name, outcome, err); {
 			case outcome == refresh.OutcomeRefreshed:
 				w.counters[counterRefreshes]++
@@ -74,12 +76,25 @@ func (w *world) hasActiveOperation() bool {
 func (e *endpoint) isActive() bool { return !e.isDead && len(e.tasks) > 0 }
 
 // checkRefreshAvailability requires a refresh of each path to succeed. All must have a whole secret.
+// With a history, it names each write that faults have left whole: the simulation has no rebuild.
 func (w *world) checkRefreshAvailability(e *endpoint) {
 	dealer, pendingCount := e.newDealer(), len(w.paths)
+	refreshPath := func(target refresh.Target) {
+		outcome, err := dealer.RefreshPath(context.Background(), target)
+		isExpired := outcome == refresh.OutcomeSuperseded && w.hasHistory() && w.mayExpireVersions()
+		if outcome != refresh.OutcomeRefreshed && !isExpired {
+			w.checker.reportViolation(errUnavailable, "refresh of %s is %q: %v", target.Path, outcome, err)
+		}
+	}
 	for _, path := range w.paths {
 		e.startTask(func() {
-			if outcome, err := dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name}); outcome != refresh.OutcomeRefreshed {
-				w.checker.reportViolation(errUnavailable, "refresh of %s is %q: %v", path.name, outcome, err)
+			if !w.hasHistory() {
+				refreshPath(refresh.Target{Path: path.name})
+			}
+			for value := range new(path.chosen.State).AllWrites() {
+				if w.hasHistory() && !w.checker.writes[value.WriteID].isBeyondRepair() {
+					refreshPath(refresh.Target{Path: path.name, WriteID: value.WriteID})
+				}
 			}
 			pendingCount--
 		})

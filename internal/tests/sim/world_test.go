@@ -106,6 +106,8 @@ type world struct {
 	paths   []*pathRecord
 	epochs  epochSource
 	checker checker
+	// policy is that of each put.
+	policy register.Policy
 
 	clockOffsets         [maxHostCount]time.Duration
 	highestTimestamp     register.Timestamp
@@ -256,6 +258,9 @@ func newWorld(options runOptions) *world {
 	}
 	if w.drawParameters(); options.getScenario() >= firstLossSeed {
 		w.reserveLostGroup()
+	}
+	if options.hasHistory() {
+		w.drawPolicy()
 	}
 	if options.seed%4 == 2 {
 		w.addRoundTripsToMap()
