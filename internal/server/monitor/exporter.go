@@ -85,6 +85,8 @@ var backlogFamilies = []family[*status.Group]{
 	{"group_items_awaiting_replacement", "Missing items for which no spare is eligible.", gauge, func(g *status.Group) float64 { return float64(g.AwaitingReplacementCount) }},
 	{"group_incomplete_stripes", "Stripes that are known to be incomplete.", gauge, func(g *status.Group) float64 { return float64(g.IncompleteStripeCount) }},
 	{"group_undecodable_stripes", "Stripes that local repair cannot restore.", gauge, func(g *status.Group) float64 { return float64(g.UndecodableStripeCount) }},
+	{"group_undecodable_retained_stripes", "Those of retained versions, which are counted apart.", gauge,
+		func(g *status.Group) float64 { return float64(g.UndecodableRetainedCount) }},
 	{"group_needs_map_change", "1 if stripes are in a removed group, or the cluster map is forked or unverified.", gauge, func(g *status.Group) float64 { return metrics.ConvertBool(g.NeedsMapChange()) }},
 	{"group_handed_off_stripes", "Whole stripes that the group holds for another.", gauge, func(g *status.Group) float64 { return float64(g.HandedOffStripeCount) }},
 	{"group_stripes_without_spare", "Stripes that have no eligible spare until a refresh.", gauge, func(g *status.Group) float64 { return float64(g.NoSpareStripeCount) }},

@@ -27,6 +27,8 @@ func (n *node) getStatus() *status.Node {
 			AwaitingReplacementCount: uint64(repairs.UnplacedCount), UnverifiedStripeCount: uint64(repairs.UnverifiedCount + repairs.UnconfirmedCount),
 		},
 	}
+	report.UndecodableRetainedCount = uint64(repairs.UndecodableRetainedCount)
+	report.AwaitingRetainedCount = uint64(repairs.RetainedItemCount)
 	report.OperatorRebuildItemCount, report.AutomaticRebuildItemCount = n.rebuild.GetStoredCounts()
 	installed := n.clusterMap.Get()
 	report.MapVersion, report.MapFingerprint = installed.Version, installed.GetFingerprint()

@@ -17,6 +17,10 @@ type Counters struct {
 	IncompleteStripeCount uint64 `json:"incomplete_stripes"`
 	// UndecodableStripeCount counts the stripes that local repair cannot restore.
 	UndecodableStripeCount uint64 `json:"undecodable_stripes"`
+	// UndecodableRetainedCount counts those of retained versions, which no other field includes.
+	UndecodableRetainedCount uint64 `json:"undecodable_retained_stripes"`
+	// AwaitingRetainedCount counts the items of AwaitingRepairCount that are known to be of retained versions.
+	AwaitingRetainedCount uint64 `json:"retained_items_awaiting_repair"`
 	// HandedOffStripeCount counts the whole stripes outside their primary group.
 	HandedOffStripeCount uint64 `json:"handed_off_stripes"`
 	// OverdueKeyCount counts, per node, the keys with an abandoned ballot or item.
@@ -59,7 +63,7 @@ func (c *Counters) listFields() []*uint64 {
 		&c.OperatorRebuildItemCount, &c.OperatorRebuildBytes, &c.AutomaticRebuildItemCount,
 		&c.AwaitingReplacementCount, &c.UnverifiedStripeCount,
 		&c.NoSpareStripeCount, &c.OneSpareStripeCount, &c.TwoSpareStripeCount,
-		&c.LogBacklogBytes, &c.OverexposedWriteCount,
+		&c.LogBacklogBytes, &c.OverexposedWriteCount, &c.UndecodableRetainedCount, &c.AwaitingRetainedCount,
 	}
 }
 

@@ -45,6 +45,8 @@ func (g *Group) DescribeState() string {
 	switch {
 	case g.Problem != "":
 		return g.Problem
+	case g.UndecodableRetainedCount > 0:
+		return fmt.Sprintf("whole, but %d stripes of retained versions are beyond local repair", g.UndecodableRetainedCount)
 	case g.LacksSpares():
 		return "whole, but " + describeLackOfSpares(g.NoSpareStripeCount)
 	default:

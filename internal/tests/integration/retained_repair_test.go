@@ -141,3 +141,19 @@ func TestHandoffsOfRetainedVersionsReturn(t *testing.T) {
 		c.verifyAllVersions(secrets)
 	})
 }
+
+func TestLostRetainedStripeLeavesTheClusterHealthy(t *testing.T) {
+	runCluster(t, clusterOptions{repairDelay: noRepair}, func(t *testing.T, c *cluster) {
+		secrets := c.createRetainingPaths(1)
+		layout := c.getLayout(secrets.listPaths()[0])
+		c.writeToHomes(secrets)
+		c.replaceNodes(layout.GetNode(0, 3), layout.GetNode(0, 5), layout.GetNode(0, 6)) // An undecodable triple.
+		c.waitForReport("the stripe is lost", func(report *status.Report) bool { return report.UndecodableStripeCount == 1 })
+		c.writeSecrets(c.client, secrets)
+		report := c.waitForReport("only the retained stripe is lost", func(report *status.Report) bool {
+			return report.IsHealthy && report.UndecodableRetainedCount == 1
+		})
+		require.Contains(t, report.Groups[layout.Primaries[0]].DescribeState(), "1 stripes of retained versions")
+		c.verifySecrets(c.client, secrets)
+	})
+}
