@@ -80,9 +80,18 @@ func (w *secretWrite) applySettings(ctx context.Context, current client.Settings
 	}
 	change.ExpectedRevision = &current.Revision
 	err := w.Store.UpdateSettings(ctx, w.path, change)
-	if errors.Is(err, client.ErrConflict) {
+	if !errors.Is(err, client.ErrConflict) {
+		return err
+	}
+	// An indeterminate attempt may have applied since the read.
+	history, readErr := w.Store.GetHistory(ctx, w.path)
+	switch {
+	case readErr != nil && !errors.Is(readErr, client.ErrNotFound):
+		return readErr
+	case isSatisfied(change, history.Settings):
+		return nil
+	default:
 		return fmt.Errorf("set the settings, which another client may have changed, "+
 			"or whose lower max_versions needs the right to delete: %w", err)
 	}
-	return err
 }

@@ -210,3 +210,26 @@ func TestMirrorAppliesTheDeletionsOfAChain(t *testing.T) {
 	require.Contains(t, importChain(Importer{MirrorsDeletions: true}), "delete a")
 	require.Equal(t, "b=1", describeStore(t, standby))
 }
+
+// lateSettingsStore applies its first change of settings just before the second.
+type lateSettingsStore struct {
+	clienttest.MemoryStore
+	pendingChange *client.SettingsChange
+}
+
+func (s *lateSettingsStore) UpdateSettings(ctx context.Context, path string, change client.SettingsChange) error {
+	if s.pendingChange == nil {
+		s.pendingChange = &change
+		return client.ErrIndeterminate
+	}
+	return errors.Join(s.MemoryStore.UpdateSettings(ctx, path, *s.pendingChange),
+		s.MemoryStore.UpdateSettings(ctx, path, change))
+}
+
+func TestOwnLateChangeOfSettingsIsNoConflict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, source := new(lateSettingsStore), newTextSource(`{"path":"a","value":"1","max_versions":5}`, FileOptions{})
+		require.Equal(t, []string{"create a"}, listResults(t, Importer{Store: store}, source))
+		require.Equal(t, "5 false map[] 1=1", describePath(t, &store.MemoryStore, "a"))
+	})
+}
