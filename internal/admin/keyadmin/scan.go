@@ -44,7 +44,7 @@ type ScanOptions struct {
 	// RewriteRing, if set, is the vault's ring. Each value under a key that precedes the active
 	// one, outside the reserved prefix, is rewritten. One under a later key is a failure.
 	RewriteRing *writerkey.Ring
-	// Shard selects paths by the key range that GetRange returns. If GetRange is nil, the scan has all paths.
+	// Shard selects paths by the key range that GetRange returns. If GetRange is nil, that is 0.
 	Shard    bulk.Shard
 	GetRange func(path string) placement.RangeIndex
 	// Options.RetryTimeout is ignored.
@@ -106,10 +106,16 @@ func (s *valueScan) listPages(ctx context.Context, part int, cursor string, emit
 		}
 		page := bulk.Page[scannedPath]{Next: scanned.Next}
 		for _, listed := range scanned.Paths {
-			if s.GetRange == nil || s.Shard.ContainsRange(s.GetRange(listed.Path)) {
-				page.Items = append(page.Items, scannedPath{path: listed.Path})
+			item := scannedPath{path: listed.Path}
+			if s.GetRange != nil {
+				item.rangeIndex = s.GetRange(item.path)
+			}
+			if s.Shard.ContainsRange(item.rangeIndex) {
+				page.Items = append(page.Items, item)
 			}
 		}
+		// The paths of one key range have the same nodes, so their calls share packets.
+		slices.SortStableFunc(page.Items, func(a, b scannedPath) int { return cmp.Compare(a.rangeIndex, b.rangeIndex) })
 		if err := emit(page); err != nil || page.Next == "" {
 			return err
 		}
@@ -120,6 +126,7 @@ func (s *valueScan) listPages(ctx context.Context, part int, cursor string, emit
 // scannedPath is a path with the results of its earlier attempts.
 type scannedPath struct {
 	path              string
+	rangeIndex        placement.RangeIndex
 	attemptCount      int
 	rewrittenVersions []uint64
 }

@@ -147,25 +147,29 @@ func (r *run[Item]) commitPage(ctx context.Context, part int, page *pendingPage[
 // startItems returns once each item of page has a slot of the throttle, or ctx has ended.
 func (r *run[Item]) startItems(ctx context.Context, page *pendingPage[Item]) {
 	r.updateProgress(func() { r.progress.ListedCount += len(page.Items) })
-	for index := range page.Items {
-		item := &page.Items[index]
-		if err := r.acquireSlot(ctx, item); err != nil {
-			r.finishItem(ctx, page, item, "", err)
-			continue
+	for items := page.Items; len(items) > 0; {
+		count, err := r.Throttle.acquireSlots(ctx, len(items), func(index int) int { return r.getCost(&items[index]) })
+		if err != nil {
+			r.updateProgress(func() { page.hasFailure = true })
+			page.items.Add(-len(items))
+			return
 		}
-		go func() {
-			outcome, err := r.processItem(ctx, item)
-			r.finishItem(ctx, page, item, outcome, err)
-		}()
+		for index := range count {
+			item := &items[index]
+			go func() {
+				outcome, err := r.processItem(ctx, item)
+				r.finishItem(ctx, page, item, outcome, err)
+			}()
+		}
+		items = items[count:]
 	}
 }
 
-func (r *run[Item]) acquireSlot(ctx context.Context, item *Item) error {
-	cost := 1
-	if r.GetCost != nil {
-		cost = r.GetCost(item)
+func (r *run[Item]) getCost(item *Item) int {
+	if r.GetCost == nil {
+		return 1
 	}
-	return r.Throttle.AcquireSlot(ctx, cost)
+	return r.GetCost(item)
 }
 
 // processItem starts with a slot. It holds none between attempts, so a failing item delays no other.
@@ -173,7 +177,7 @@ func (r *run[Item]) processItem(ctx context.Context, item *Item) (Outcome, error
 	for retries := (backoff{timeout: r.RetryTimeout}); ; {
 		outcome, err := r.ProcessItem(ctx, item)
 		r.Throttle.ReleaseSlot()
-		if !r.isRetried(err) || !retries.waitForRetry(ctx) || r.acquireSlot(ctx, item) != nil {
+		if !r.isRetried(err) || !retries.waitForRetry(ctx) || r.Throttle.AcquireSlot(ctx, r.getCost(item)) != nil {
 			return outcome, err
 		}
 	}

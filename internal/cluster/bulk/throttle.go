@@ -18,6 +18,8 @@ const DefaultMaxQueueingDelay = 2 * time.Millisecond
 const (
 	// burstSeconds lets a high rate make up for timers that fire late.
 	burstSeconds = 0.02
+	// maxBatchSize bounds the items that start together, and so the time for which they occupy a node.
+	maxBatchSize = 32
 	// The slot count stays above 1/minSlotDivisor of [Limits.Concurrency], so a job ends under any load.
 	minSlotDivisor = 64
 	// The delay that remains at the least slot count has other causes, such as jitter. A job tolerates
@@ -104,30 +106,49 @@ func (t *Throttle) WaitForBudget(ctx context.Context, cost int) error {
 
 // AcquireSlot waits until an item of cost may start. After a nil result, the caller must call ReleaseSlot.
 func (t *Throttle) AcquireSlot(ctx context.Context, cost int) error {
-	if !timing.System.WaitForSignal(ctx, t.queueHead, timing.NoTimeout) {
-		return ctx.Err()
-	}
-	defer timing.System.SendSignal(t.queueHead)
-	if err := t.WaitForBudget(ctx, cost); err != nil {
-		return err
-	}
-	for !t.tryAcquireSlot() {
-		if !timing.System.WaitForSignal(ctx, t.onChange, timing.NoTimeout) {
-			return ctx.Err()
-		}
-	}
-	return nil
+	_, err := t.acquireSlots(ctx, 1, func(int) int { return cost })
+	return err
 }
 
-func (t *Throttle) tryAcquireSlot() bool {
+// acquireSlots waits until a batch of the next itemCount items may start, and returns its size. Items that start
+// together share the packets of their calls, and a packet costs far more CPU time than a message in it.
+func (t *Throttle) acquireSlots(ctx context.Context, itemCount int, getCost func(index int) int) (int, error) {
+	if !timing.System.WaitForSignal(ctx, t.queueHead, timing.NoTimeout) {
+		return 0, ctx.Err()
+	}
+	defer timing.System.SendSignal(t.queueHead)
+	count, cost := 1, getCost(0)
+	for ; count < min(itemCount, maxBatchSize) && cost+getCost(count) <= t.limiter.Burst(); count++ {
+		cost += getCost(count)
+	}
+	acquiredCount := t.tryAcquireSlots(count)
+	for ; acquiredCount == 0; acquiredCount = t.tryAcquireSlots(count) {
+		if !timing.System.WaitForSignal(ctx, t.onChange, timing.NoTimeout) {
+			return 0, ctx.Err()
+		}
+	}
+	for index := acquiredCount; index < count; index++ {
+		cost -= getCost(index)
+	}
+	if err := t.WaitForBudget(ctx, cost); err != nil {
+		for range acquiredCount {
+			t.ReleaseSlot()
+		}
+		return 0, err
+	}
+	return acquiredCount, nil
+}
+
+// tryAcquireSlots takes count slots, or half of all if that is fewer, or none.
+func (t *Throttle) tryAcquireSlots(count int) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.runningCount >= int(t.slotCount) {
+	if count = min(count, max(int(t.slotCount)/2, 1)); t.runningCount+count > int(t.slotCount) {
 		t.wasFull = true
-		return false
+		return 0
 	}
-	t.runningCount++
-	return true
+	t.runningCount += count
+	return count
 }
 
 // ReleaseSlot ends an item.
@@ -159,7 +180,7 @@ func (t *Throttle) applyQueueingDelay(delay time.Duration) {
 	}
 	switch {
 	case delay > t.limits.MaxQueueingDelay+ambientFactor*t.ambientDelay:
-		t.slotCount, t.hasDecreased = min(t.slotCount, float64(t.runningCount+1))*decreaseFactor, true
+		t.slotCount, t.hasDecreased = min(t.slotCount, float64(t.runningCount+maxBatchSize))*decreaseFactor, true
 	case t.wasFull && t.hasDecreased:
 		t.slotCount *= increaseFactor
 	case t.wasFull:

@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -196,6 +197,8 @@ func (p *pass) planWindow(ctx context.Context, window *keyscan.Window[finding]) 
 			p.addEntry(&moves[indexes[found.entry.Path]], node, found.entry)
 		}
 	}
+	// Neighbouring keys have the same nodes, so their calls share packets.
+	slices.SortFunc(moves, func(a, b keyMove) int { return bytes.Compare(a.key[:], b.key[:]) })
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
 	p.keyCount += len(positions)

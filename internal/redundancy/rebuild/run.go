@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecond is the default budget for terms. It restores a site of 13 million stripes in under an hour.
-	DefaultBytesPerSecond = 1_200_000_000
+	// DefaultBytesPerSecond is the default budget for terms. It restores 13 million stripes of compact items in 30 minutes.
+	DefaultBytesPerSecond = 300_000_000
 	// DefaultConcurrency is the default number of orders in progress.
 	DefaultConcurrency = 128
 	// maxOrdersPerGroup keeps the calls of all targets within the task limit of a helper in a small cluster.

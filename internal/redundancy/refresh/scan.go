@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -108,7 +109,7 @@ func (s *scan) planWindow(_ context.Context, window *keyscan.Window[listedCandid
 // selectCandidates returns one write of each path, with the reasons of all reports about that path. It is the
 // newest, whose refresh covers the others that are due, so a false or stale report hides no true one.
 func (s *scan) selectCandidates(window *keyscan.Window[listedCandidate]) (selected []Candidate) {
-	newest := map[string]Candidate{}
+	newest := map[string]listedCandidate{}
 	for _, entries := range window.Entries {
 		for _, entry := range entries {
 			if entry.Reasons &^= ReasonAge; entry.DealtAt < s.cutoff {
@@ -117,14 +118,18 @@ func (s *scan) selectCandidates(window *keyscan.Window[listedCandidate]) (select
 			if known := newest[entry.Path]; entry.DealtAt < s.end && entry.Reasons != 0 {
 				reasons := known.Reasons | entry.Reasons
 				if entry.DealtAt >= known.DealtAt {
-					known = entry.Candidate
+					known = entry
 				}
 				known.Reasons = reasons
 				newest[entry.Path] = known
 			}
 		}
 	}
-	for _, candidate := range newest {
+	// Neighbouring keys have the same nodes, so their calls share packets.
+	for _, listed := range slices.SortedFunc(maps.Values(newest), func(a, b listedCandidate) int {
+		return cmp.Compare(a.position, b.position)
+	}) {
+		candidate := listed.Candidate
 		if !s.isUnfinished(&candidate) && (candidate.Reasons.isExposed() || s.agedBudget.Add(-1) > 0) {
 			selected = append(selected, candidate)
 		}
