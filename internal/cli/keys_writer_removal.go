@@ -22,7 +22,9 @@ const referenceExpiryTime = writerkey.MaxReferenceAge * 11 / 10
 var errKeyNotDeclared = errors.New("no newer key is declared, so writers may still use this one; activate a newer key, and run `keys sign`")
 
 // checkKeyIsUnused returns nil if no value is under the inactive key id, and no write under it can still be chosen.
-func (f *writerKeyFlags) checkKeyIsUnused(command *cobra.Command, vault *bulkClient, ring *writerkey.Ring, id writerkey.KeyID) error {
+func (f *writerKeyFlags) checkKeyIsUnused(
+	command *cobra.Command, vault *bulkClient, ring *writerkey.Ring, id writerkey.KeyID,
+) error {
 	if !(signing.Rights{Peer: &vault.peer}).MayRefresh("") {
 		return fmt.Errorf("%w: the certificate of %v lacks the right to write all paths", client.ErrPermissionDenied, vault.peer)
 	}

@@ -134,7 +134,8 @@ func formatMoves(report *rebalance.Report) string {
 		fmt.Fprintf(&text, "%d\t%s\t%s\t%d\t%d\n", group.Group, group.Site, cmp.Or(group.State, "active"), group.RangeCount, group.PlannedRangeCount)
 	}
 	if report.PostponedKeyCount > 0 && report.Phase == rebalance.PhaseDone {
-		fmt.Fprintf(&text, "%d secrets have an old version that could not move; run rebalance again later\n", report.PostponedKeyCount)
+		fmt.Fprintf(&text, "%d secrets have an old version that could not move; run rebalance again later\n",
+			report.PostponedKeyCount)
 	}
 	if report.Phase == rebalance.PhasePlanning {
 		fmt.Fprintf(&text, "%d moves are planned, %.1f%% of all stripes\n", report.RemainingMoveCount,

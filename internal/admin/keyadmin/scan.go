@@ -95,7 +95,9 @@ type valueScan struct {
 	vault Vault
 }
 
-func (s *valueScan) listPages(ctx context.Context, part int, cursor string, emit func(bulk.Page[scannedPath]) error) error {
+func (s *valueScan) listPages(
+	ctx context.Context, part int, cursor string, emit func(bulk.Page[scannedPath]) error,
+) error {
 	for options := (client.ScanOptions{Prefix: scannedPrefixes[part], Start: cursor, IncludesSoftDeleted: true}); ; {
 		scanned, err := s.vault.ScanPaths(ctx, options)
 		if err != nil {
@@ -154,7 +156,8 @@ func (s *valueScan) processPath(ctx context.Context, item *scannedPath) (_ bulk.
 		}
 		switch {
 		case errors.Is(err, client.ErrNotFound):
-		case isUnreadable && !isLatest && s.RewriteRing != nil && (item.attemptCount >= maxOldAttemptCount || !isTransient(err)):
+		case isUnreadable && !isLatest && s.RewriteRing != nil &&
+			(item.attemptCount >= maxOldAttemptCount || !isTransient(err)):
 			tokens = append(tokens, unreadableMark)
 		case isUnreadable && !isLatest:
 			failure = cmp.Or(failure, fmt.Errorf("version %d of %q: %w", unreadable.Version, item.path, err))
@@ -177,7 +180,8 @@ func isKeyOutdated(ring *writerkey.Ring, keyID string) (bool, error) {
 	index := slices.IndexFunc(ids, func(id writerkey.KeyID) bool { return id.String() == keyID })
 	activeIndex := slices.Index(ids, ring.GetActiveID())
 	if index > activeIndex {
-		return false, fmt.Errorf("its key %s is newer than the active key %v; use the current ring, or add and activate a new key",
+		return false, fmt.Errorf(
+			"its key %s is newer than the active key %v; use the current ring, or add and activate a new key",
 			keyID, ring.GetActiveID())
 	}
 	return index < activeIndex, nil

@@ -82,7 +82,8 @@ func TestRewriteResumesAtItsFailedPath(t *testing.T) {
 			checkpoint, err := bulk.OpenCheckpoint(file, "rewrite")
 			require.NoError(t, err)
 			vault.readPaths = nil
-			return ScanValues(t.Context(), vault, ScanOptions{RewriteRing: vault.ring, Options: bulk.Options{Checkpoint: checkpoint}})
+			options := ScanOptions{RewriteRing: vault.ring, Options: bulk.Options{Checkpoint: checkpoint}}
+			return ScanValues(t.Context(), vault, options)
 		}
 		oldID := vault.keyIDs["8"][versionCount]
 		vault.keyIDs["8"][versionCount] = ""
@@ -93,7 +94,8 @@ func TestRewriteResumesAtItsFailedPath(t *testing.T) {
 		usage, err := runRewrite()
 		require.NoError(t, err)
 		require.Equal(t, []string{"8", "9"}, slices.Compact(vault.readPaths))
-		require.Equal(t, map[string]int{vault.ring.GetActiveID().String(): versionedPathCount * versionCount}, usage.ValueCounts)
+		require.Equal(t, map[string]int{vault.ring.GetActiveID().String(): versionedPathCount * versionCount},
+			usage.ValueCounts)
 	})
 }
 

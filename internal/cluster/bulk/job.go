@@ -54,9 +54,10 @@ type Job[Item any] struct {
 
 // NewListJob returns a job with one page of items. The caller sets ProcessItem.
 func NewListJob[Item any](items []Item) *Job[Item] {
-	return &Job[Item]{PartCount: 1, ListPages: func(_ context.Context, _ int, _ string, emit func(Page[Item]) error) error {
+	listPages := func(_ context.Context, _ int, _ string, emit func(Page[Item]) error) error {
 		return emit(Page[Item]{Items: items, Fraction: 1})
-	}}
+	}
+	return &Job[Item]{PartCount: 1, ListPages: listPages}
 }
 
 // Options control one [Run].

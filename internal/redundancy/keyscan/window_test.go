@@ -26,7 +26,9 @@ func listWindows(t *testing.T, groupCount int, fetch fetchFunc) (windows []*Wind
 	job := NewJob(&Scanner[placement.KeyID]{
 		GetMap:      func() *placement.Map { return clusterMap },
 		GetPosition: func(key *placement.KeyID) Position { return GetPosition(*key) },
-		FetchPage: func(_ context.Context, _ *placement.Map, node placement.NodeID, span Span) ([]placement.KeyID, Position, error) {
+		FetchPage: func(
+			_ context.Context, _ *placement.Map, node placement.NodeID, span Span,
+		) ([]placement.KeyID, Position, error) {
 			return fetch(node, span)
 		},
 	}, new(bulk.Shard).ListRanges(), func(_ context.Context, window *Window[placement.KeyID]) ([]struct{}, error) {

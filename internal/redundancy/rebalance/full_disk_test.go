@@ -138,7 +138,9 @@ func newBlockedMove(t *testing.T, isRetainedBlocked bool) *blockedMove {
 	if m.blocked = &m.state.Value; isRetainedBlocked {
 		m.blocked = &m.state.Retained[0].Value
 	}
-	m.blocked.Locations[1] = register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true, HandoffGroup: 4, OtherSites: 1 << 4}
+	m.blocked.Locations[1] = register.StripeLocation{
+		PrimaryGroup: 1, IsHandedOff: true, HandoffGroup: 4, OtherSites: 1 << 4,
+	}
 	m.submit = func(_ context.Context, _ placement.NodeID, _ string, command register.Command) (*register.State, error) {
 		m.stateMutex.Lock()
 		defer m.stateMutex.Unlock()

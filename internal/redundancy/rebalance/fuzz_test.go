@@ -10,5 +10,5 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	codectest.FuzzMessages(f, nil, &ScanRequest{Span: keyscan.SelectRanges([]placement.RangeIndex{1, 1023}), IsExhaustive: true},
-		&ScanReply{MapVersion: 3, Entries: []Entry{{Path: "a/b", ItemSize: 384}}, Transits: []Transit{{Position: 1}}, Next: 9})
+		&ScanReply{MapVersion: 3, Entries: []Entry{{Path: "a/b", ItemSize: 384}}, Transits: []Transit{{}}, Next: 9})
 }

@@ -213,9 +213,13 @@ func (p *pass) addEntry(move *keyMove, reporter placement.NodeID, entry *Entry) 
 	})
 	if !isKnown {
 		move.entries = slices.Insert(move.entries, index, entry)
-	} else if p.isDeferred(move.key, &move.entries[index].Value) && !p.isDeferred(move.key, &entry.Value) {
+	}
+	// One node must not get the latest version postponed.
+	isRetained := entry.IsRetained && move.entries[index].IsRetained
+	if p.isDeferred(move.key, &move.entries[index].Value) && !p.isDeferred(move.key, &entry.Value) {
 		move.entries[index], move.reporter = entry, reporter
 	}
+	move.entries[index].IsRetained = isRetained
 }
 
 func (p *pass) isDeferred(key placement.KeyID, value *register.Value) bool {
@@ -227,9 +231,10 @@ func (p *pass) classifyWait(step register.MoveStep, isRetained bool) waitKind {
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
 	switch {
+	case step == register.MoveByCommand:
 	case isRetained:
 		return waitOfRetainedVersion
-	case step == register.MoveAfterReturn || step != register.MoveByCommand && p.hasFullDisk:
+	case step == register.MoveAfterReturn || p.hasFullDisk:
 		return waitForOtherMoves
 	}
 	return waitForBallot

@@ -168,7 +168,8 @@ func (s *scanner) scanKey(key placement.KeyID) (keyscan.Cost, error) {
 // findMisplacedStripe returns a stripe of value that needs a move or is in transit, or -1.
 func (s *scanner) findMisplacedStripe(key placement.KeyID, value *register.Value) (stripe int, isInTransit bool) {
 	// A group that has left the range keeps records that nobody updates.
-	if group := s.records.Self.Group; !s.clusterMap.KeepsRange(group, key.GetRange()) && !value.Locations.NamesGroup(group) {
+	group := s.records.Self.Group
+	if !s.clusterMap.KeepsRange(group, key.GetRange()) && !value.Locations.NamesGroup(group) {
 		return -1, false
 	}
 	if step, command := register.PlanMove(s.clusterMap, key, value); step != register.MoveNone {

@@ -80,11 +80,15 @@ func (r *runner) moveWrite(
 }
 
 // submitFunc is the type of [Session.submitCommand].
-type submitFunc func(ctx context.Context, reporter placement.NodeID, path string, command register.Command) (*register.State, error)
+type submitFunc func(
+	ctx context.Context, reporter placement.NodeID, path string, command register.Command,
+) (*register.State, error)
 
 // submitCommand returns the state after command. It also informs the group of reporter, which may no longer
 // be a primary group.
-func (s *Session) submitCommand(ctx context.Context, reporter placement.NodeID, path string, command register.Command) (*register.State, error) {
+func (s *Session) submitCommand(
+	ctx context.Context, reporter placement.NodeID, path string, command register.Command,
+) (*register.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, ballotTimeout)
 	defer cancel()
 	decision := s.coordinator.SubmitCommand(ctx, path, command, 0).Decision

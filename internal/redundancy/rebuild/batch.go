@@ -31,7 +31,8 @@ type batch struct {
 // of the budget. Neighbouring keys have the same groups, so an order of them has few participants.
 func (r *rebuilder) createBatches(tasks []*plannedTask) (batches []batch) {
 	slices.SortFunc(tasks, func(a, b *plannedTask) int {
-		return cmp.Or(cmp.Compare(min(a.depth, 1), min(b.depth, 1)), cmp.Compare(a.group, b.group), bytes.Compare(a.Key[:], b.Key[:]))
+		return cmp.Or(cmp.Compare(min(a.depth, 1), min(b.depth, 1)), cmp.Compare(a.group, b.group),
+			bytes.Compare(a.Key[:], b.Key[:]))
 	})
 	var b *batch
 	for _, task := range tasks {

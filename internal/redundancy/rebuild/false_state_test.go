@@ -100,7 +100,8 @@ func TestFalseHolderIsNoHelper(t *testing.T) {
 		r := c.newRunner(Options{BytesPerSecond: DefaultBytesPerSecond, AllowsUnverified: true})
 		lists := map[placement.NodeID]*Inventory{}
 		for node := range c.clusterMap.AllNodes() {
-			entries, _, err := r.fetchPage(t.Context(), nil, node, keyscan.SelectRanges([]placement.RangeIndex{w.Key.GetRange()}))
+			span := keyscan.SelectRanges([]placement.RangeIndex{w.Key.GetRange()})
+			entries, _, err := r.fetchPage(t.Context(), nil, node, span)
 			require.NoError(t, err)
 			lists[node] = &Inventory{Entries: entries}
 		}

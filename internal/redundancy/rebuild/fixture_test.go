@@ -203,7 +203,8 @@ func (c *memoryCluster) commitState(key placement.KeyID, state register.State) {
 		if !slices.Contains(r.bucketKeys[bucket], key) {
 			r.bucketKeys[bucket] = append(r.bucketKeys[bucket], key)
 		}
-		r.records[key] = register.Record{Committed: register.Proposal{Ballot: register.Ballot{Time: r.records[key].Committed.Ballot.Time + 1}, State: state}}
+		ballot := register.Ballot{Time: r.records[key].Committed.Ballot.Time + 1}
+		r.records[key] = register.Record{Committed: register.Proposal{Ballot: ballot, State: state}}
 		r.mutex.Unlock()
 	}
 }

@@ -238,11 +238,14 @@ func (s *stripeView) isKnownLost(stripe uint8) bool {
 }
 
 // isKnownLost reports whether the write has fewer than 8 independent items, even if each absent member returns.
-func (v *keyView) isKnownLost() bool {
+func (v *keyView) isKnownLost(clusterMap *placement.Map) bool {
 	var basis sharing.Basis
 	rank := 0
 	for stripe, location := range v.latest.Value.Locations {
-		slots := v.getStripe(location.GetHolder()).getPossibleSlots() | v.getStripe(location.PrimaryGroup).stored
+		slots, holder := v.getStripe(location.PrimaryGroup).stored, location.GetHolder()
+		if !clusterMap.HasGroup(holder) || !clusterMap.IsRemoved(holder) {
+			slots |= v.getStripe(holder).getPossibleSlots()
+		}
 		for slot := range slots.All() {
 			if basis.AddItem(stripe, slot) {
 				rank++

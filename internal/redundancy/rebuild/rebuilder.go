@@ -160,7 +160,7 @@ func (r *rebuilder) planKey(listed, described *keyView) (plans [placement.Stripe
 		case described == nil:
 			plans[stripe].reason = ReasonGroupDown
 		case !listed.isCurrent(described.latest): // A later write committed only after its 28 items were durable.
-		case listed.depth > 0 && described.isKnownLost():
+		case listed.depth > 0 && described.isKnownLost(r.Map):
 			plans[stripe].reason = reasonLost
 		default:
 			p := planner{keyView: described, clusterMap: r.Map, allowsUnverified: r.AllowsUnverified, scope: r.scope}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecond is the default budget for terms. It restores 13 million stripes of compact items in 30 minutes.
+	// DefaultBytesPerSecond restores 13 million stripes of compact items in 30 minutes.
 	DefaultBytesPerSecond = 300_000_000
 	// DefaultConcurrency is the default number of orders in progress.
 	DefaultConcurrency = 128

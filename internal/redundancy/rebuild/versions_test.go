@@ -17,7 +17,7 @@ func (c *memoryCluster) writeVersions(path string) (writes []*write) {
 	var state register.State
 	for version := uint64(3); version > 0; version-- {
 		w := c.writeSecret(path, version)
-		value := register.Value{Version: version, WriteID: w.WriteID, Locations: register.GetHomeLocations(w.layout.Primaries)}
+		value := c.replicas[placement.NodeID{}].records[w.Key].Committed.State.Value
 		if writes = append(writes, w); version == 3 {
 			state.Value = value
 		} else {
@@ -57,7 +57,8 @@ func TestLostOldVersionBlocksNoRun(t *testing.T) {
 				c.removeItems(writes[lostIndex], stripe, sharing.AllSlots)
 			}
 			c.removeItems(writes[2], 1, sharing.AllSlots)
-			report, err := c.newRunner(Options{BytesPerSecond: DefaultBytesPerSecond, StallTimeout: time.Second}).runPasses(t.Context())
+			options := Options{BytesPerSecond: DefaultBytesPerSecond, StallTimeout: time.Second}
+			report, err := c.newRunner(options).runPasses(t.Context())
 			require.NoError(t, err)
 			require.Equal(t, expectedWhole, report.IsWhole)
 			require.Equal(t, lostIndex, report.LostVersionCount)

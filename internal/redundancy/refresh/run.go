@@ -253,7 +253,8 @@ func (p *pass) runJob(ctx context.Context, job *bulk.Job[Candidate], reportsFrac
 			}
 		})
 	}
-	progress, _ := bulk.Run(ctx, job, bulk.Options{Throttle: p.throttle, RetryTimeout: p.retryTimeout, OnProgress: onProgress})
+	options := bulk.Options{Throttle: p.throttle, RetryTimeout: p.retryTimeout, OnProgress: onProgress}
+	progress, _ := bulk.Run(ctx, job, options) // The report has its failures.
 	if progress.FailedPartCount > 0 {
 		p.recordScanFailure(progress.LastPartError)
 	}
@@ -266,7 +267,9 @@ func (p *pass) isUnfinished(candidate *Candidate) bool {
 }
 
 func (p *pass) recordScanFailure(err error) {
-	p.updateReport(func(report *Report) { report.FailedScanCount, report.LastError = report.FailedScanCount+1, err.Error() })
+	p.updateReport(func(report *Report) {
+		report.FailedScanCount, report.LastError = report.FailedScanCount+1, err.Error()
+	})
 }
 
 func (r *Report) addResult(candidate *Candidate, outcome Outcome, err error) {
