@@ -3,6 +3,7 @@ package integration
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,13 +11,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/embedded"
-	"github.com/wayward-custody/sharevault/internal/security/writerkey"
+	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
 	"github.com/wayward-custody/sharevault/internal/server/status"
+	"github.com/wayward-custody/sharevault/internal/storage/store/storetest"
 )
 
 // versionSet holds the expected values of each version that the paths retain.
@@ -41,8 +44,8 @@ func (c *cluster) verifyVersions(versions versionSet) {
 	c.t.Helper()
 	for version, secrets := range versions {
 		c.runForSecrets(secrets, func(ctx context.Context, path string, expected []byte) error {
-			envelope, err := writerkey.ParseEnvelope(c.getCoordinator().ReadVersion(ctx, path, version, false).Secret)
-			if err != nil || !bytes.Equal(envelope.Value, expected) {
+			secret, err := c.client.GetVersion(ctx, path, version)
+			if err != nil || !bytes.Equal(secret.Value, expected) {
 				return fmt.Errorf("version %d differs or is unreadable (%w)", version, err)
 			}
 			return nil
@@ -81,7 +84,7 @@ func TestRetainedVersionsAreReadDegradedErasedAndAudited(t *testing.T) {
 		})
 		delete(versions, 5)
 		c.verifyVersions(versions)
-		require.NotZero(t, c.getCoordinator().GetReadCounts().DegradedCount)
+		require.NotZero(t, embedded.GetCoordinator(c.client).GetReadCounts().DegradedCount)
 		c.verifyNoViolation()
 	})
 }
@@ -147,5 +150,74 @@ func TestNodesEnforceTheRightsToVersions(t *testing.T) {
 			require.Equal(t, register.StatusApplied, applyCommand(t.Context(), writer, path, command))
 		}
 		require.NotEmpty(t, c.getCoordinator().ReadVersion(t.Context(), path, 2, false).Secret)
+	})
+}
+
+func TestReplacedVersionsExpireAndAreErased(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		const retention = 5 * time.Second
+		require.NoError(t, c.client.UpdatePolicy(t.Context(), client.PolicyChange{VersionRetention: new(retention)}))
+		secrets, startedAt := c.createRetainingPaths(4), time.Now()
+		versions := c.writeVersions(secrets, 3)
+		c.verifyVersions(versions)
+		waitUntil(t, "a version has expired", func() error {
+			if _, err := c.client.GetVersion(t.Context(), secrets.listPaths()[0], 1); !errors.Is(err, client.ErrNotFound) {
+				return fmt.Errorf("the read returned %w", err)
+			}
+			return nil
+		})
+		require.Greater(t, time.Since(startedAt), retention)
+		c.waitUntilSettled(secrets)
+		c.verifySecrets(c.client, secrets)
+	})
+}
+
+func TestLostRetainedVersionBlocksNoOperatorTask(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets, operator := c.createRetainingPaths(3), c.newMapOperator()
+		c.writeSecrets(c.client, secrets)
+		for site := range 3 {
+			c.replaceNodes(listSiteNodes(site)...)
+			c.waitUntilUndecodable((site + 1) * len(secrets))
+		}
+		c.writeSecrets(c.client, secrets)
+		c.waitUntilHealthy()
+		_, err := c.client.GetVersion(t.Context(), secrets.listPaths()[0], 1)
+		require.ErrorAs(t, err, new(*client.UnreadableError))
+
+		// Group 0 must pass on a stripe of which it has no item.
+		operator.addGroup(0)
+		drained := []placement.GroupID{0}
+		report := operator.runUntil(rebalance.Change{Drained: rebalance.Selection{Groups: drained}}, nil)
+		require.Equal(t, drained, report.RemovedGroups)
+		c.killNodes(listSiteNodes(0)...)
+		c.verifySecrets(c.client, secrets)
+		c.runForSecrets(secrets, func(ctx context.Context, path string, _ []byte) error {
+			_, err := c.client.ApplyToVersions(ctx, path, client.ActionDestroy, []uint64{1})
+			return err
+		})
+		c.waitUntilSettled(secrets)
+	})
+}
+
+func TestAuditProvesTheMaintenanceOfRetainedVersions(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets := c.createRetainingPaths(4)
+		versions := c.writeVersions(secrets, 4)
+		// Each of these loses the items and keeps the log.
+		for _, lost := range [][]placement.NodeID{{{Group: 2}}, listSiteNodes(3)} {
+			c.stopNodes(lost, func(*storetest.FS) *storetest.FS { return storetest.NewFS() })
+			if c.startNodes(lost...); len(lost) > 1 {
+				c.waitUntilUndecodable(len(secrets))
+				c.runRebuild()
+			}
+			c.waitUntilAllWritesAreWhole(secrets)
+		}
+		report, err := c.openOperatorSession().Run(t.Context(), getRefreshOptions(0))
+		require.NoError(t, err)
+		require.True(t, report.IsComplete(), "report is %+v", report)
+		c.waitUntilAllWritesAreWhole(secrets)
+		c.verifyVersions(versions)
+		c.verifyAudit()
 	})
 }

@@ -28,6 +28,7 @@ func TestRetainedVersions(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, firstHistorySeed, 16,
 		counterVersionReads, counterEvictions, counterVersionExpiries, counterRetainedRefreshes)
+	checkSeeds(t, firstHistorySeed+firstMoveSeed, 8, counterRetainedMoves)
 	checkSeeds(t, firstHistoryLiarSeed, 6, counterVersionReads, counterLies)
 }
 
