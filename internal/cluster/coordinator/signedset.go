@@ -17,6 +17,7 @@ func (c *Coordinator) NewSignedSet(omitsTokens bool) *signedset.Replica {
 	return signedset.NewReplica(signedset.Options{
 		Credentials: c.connections.GetCredentials(), Map: c.clusterMap, GetPeerState: c.connections.GetPeerState,
 		Call: func(ctx context.Context, id placement.NodeID, request *signedset.Request, reply *signedset.Reply) error {
+			c.follower.RequestFirstPull() // A write, which follows, then need not wait for it.
 			return rpc.CallNode(ctx, c.connections, id, transport.PriorityClient, request, reply)
 		},
 		MayBeRevoked: c.follower.MayBeRevoked, SearchMap: func() { c.startMapSearch() }, OmitsTokens: omitsTokens,

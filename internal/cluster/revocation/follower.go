@@ -63,6 +63,8 @@ type Follower struct {
 	isPulling atomic.Bool
 	// failedGroups holds the groups that have failed since the last success.
 	failedGroups []placement.GroupID
+	// isFirstPullDeferred is true from [Follower.StartPulls] until its first pull starts.
+	isFirstPullDeferred atomic.Bool
 	// firstPullEnded is closed when the first pull of [Follower.StartPulls] has succeeded or failed.
 	firstPullEnded chan struct{}
 }
@@ -82,18 +84,30 @@ func NewMemoryFollower(credentials *identity.Credentials, clusterMap *placement.
 // SetPool lets [Follower.AwaitOrders] pull through pool.
 func (f *Follower) SetPool(pool *transport.Pool) { f.pool.Store(pool) }
 
-// StartPulls calls [Follower.SetPool], and pulls at once and then periodically until pool is closed.
+// StartPulls calls [Follower.SetPool], and pulls periodically until pool is closed. The first pull starts on demand
+// or after followRetryInterval, so a process that only reads one secret saves its handshakes.
 func (f *Follower) StartPulls(pool *transport.Pool) {
 	f.SetPool(pool)
 	f.isPulling.Store(true)
+	f.isFirstPullDeferred.Store(true)
+	pool.StartPeriodicTask(followRetryInterval, func(ctx context.Context) {
+		f.RequestFirstPull()
+		f.pullInBackground(ctx)
+	})
+}
+
+// RequestFirstPull starts the first pull of [Follower.StartPulls], unless it has started. It does not block.
+func (f *Follower) RequestFirstPull() {
+	if !f.isFirstPullDeferred.Load() || !f.isFirstPullDeferred.Swap(false) {
+		return
+	}
 	go func() {
 		defer close(f.firstPullEnded)
 		defer f.isPulling.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), PullInterval)
 		defer cancel()
-		_ = f.pullFromAnyGroup(ctx) // Its calls fail once pool is closed, and the periodic task retries.
+		_ = f.pullFromAnyGroup(ctx) // Its calls fail once the pool is closed, and the periodic task retries.
 	}()
-	pool.StartPeriodicTask(followRetryInterval, f.pullInBackground)
 }
 
 // AwaitFirstPull waits until the first pull of [Follower.StartPulls] has ended, which takes at
@@ -102,6 +116,7 @@ func (f *Follower) AwaitFirstPull(ctx context.Context) {
 	if f == nil {
 		return
 	}
+	f.RequestFirstPull()
 	select {
 	case <-f.firstPullEnded:
 	case <-ctx.Done():
@@ -110,6 +125,7 @@ func (f *Follower) AwaitFirstPull(ctx context.Context) {
 
 // MayBeRevoked reports whether the key of certificate is revoked, or the list is too old to tell. It does not block.
 func (f *Follower) MayBeRevoked(peer identity.Peer, certificate *x509.Certificate) bool {
+	f.RequestFirstPull()
 	return !f.hasPulledWithin(maxListAge) || f.IsCertificateRevoked(peer, certificate)
 }
 
