@@ -94,6 +94,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Huge pages](huge-pages.md)
 - [Overload that sustains itself](overload.md)
 - [Shedding load before callers time out](load-shedding.md)
+- [The cost of a refusal, and the queues before the limiter](cost-of-refusals.md)
 - [The gateway's own cost](gateway-cost.md)
 - [Baseline](baseline.md)
 - [What the correctness fixes cost together](cost-of-fixes.md)

@@ -24,3 +24,22 @@ A read awaited the sync of its record after its shares had arrived, and first th
 These are alternating runs of `rack-loss-benchmark` with 10,000 secrets and `none:4800:0`. The host withheld CPU time in four of them, so only the second pair is clean, and the ranges overlap. The costs are twice the log's size, and that a power loss can take a read's outcome and version.
 
 Not built: overlapping syncs, which would save at most half of the wait and make a failed sync hard to attribute; and a zero-filled file, which needs no metadata write but breaks `tail -f`.
+
+## What remains of the gateway's own cost
+
+A CPU profile of one gateway with 200 readers, at about 200 µs for each read on a busy machine:
+
+|Part|Share of the gateway|
+|-|-|
+|The client: reader, transport, sharing|45%|
+|Writing the response, nearly all in the kernel|15%|
+|Reading and parsing the request|7%|
+|Access log, with its writes|5%|
+|The read with which `net/http` detects a disconnect|3%|
+|Response headers and the first buffer of a large body|4%|
+|Socket deadlines|2.5%|
+|Handler, token check, base64 and metrics|About 5%|
+
+A gateway is about half of a read's CPU time, so removing every row but the first two would gain about 15%. Twice Vault's reads cannot come from here. In a write, `net/http`, the handler and the JSON take about 10% of the gateway.
+
+Applying a deadline only when a call may block, instead of 9 times for each request, gained nothing: 73.6 and 71.4 µs for a read of a store in memory before, and 76.2 and 73.4 µs after, in alternating runs on a busy machine. It was not committed.

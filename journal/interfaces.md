@@ -31,3 +31,7 @@ Without delay, all four together: get 70, 46, 46 to 53, 52, 34; put 284, 217, 24
 - A 64 KiB put sends 28 full-size items. Splitting and hashing them takes 3 ms of the client's CPU, and the rest of its profile is mostly TLS and system calls.
 - TLS resumption was not tried: it keeps the round trips and would put tickets on disk.
 - `import` used 1.8 ms of client CPU for each secret, a third of it in system calls. It shares the write path and has no cost of its own that stands out.
+
+## The revoked keys
+
+The CLI was still the worst gap: on 4 busy vCPUs a get took 57 to 73 ms against 3 to 7 ms in the library, whatever the size. A new client spent 3 ms in `Open`, 25 ms in the get and 4 ms in `Close`, and handshakes were half of its CPU time. A get made 22 to 26 of them, because each client pulled the revoked keys from a whole group at its start. A read needs that list only for the signature of an unfinished write, so the pull now starts on demand, at the first call to the signed set, or after 200 ms. A get makes 16 handshakes. A put is unchanged: it needs its 40 voters, and 5 members of more than half of the sites.
