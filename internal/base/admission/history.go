@@ -42,10 +42,10 @@ type loadHistory struct {
 	// intervals is a ring, in which the current interval has the index intervalNumber % intervalCount.
 	intervals      [intervalCount]intervalCounts
 	intervalNumber int64
-	// latestWindow sums the complete intervals of the latest window, and peakWindowCost is the
-	// highest cost of the completions in any window.
-	latestWindow   intervalCounts
-	peakWindowCost int
+	// latestWindow sums the complete intervals of the latest window. peakWindow is the window whose
+	// completions have the highest cost, peakWindowCost.
+	latestWindow, peakWindow intervalCounts
+	peakWindowCost           int
 
 	peakBacklog   int
 	peakReachedAt time.Duration
@@ -64,14 +64,15 @@ func (h *loadHistory) advanceTime(now time.Duration) bool {
 	for age := range int(min(elapsedCount, intervalCount)) {
 		*h.getInterval(age) = intervalCounts{}
 	}
-	h.latestWindow, h.peakWindowCost = intervalCounts{}, 0
+	h.latestWindow, h.peakWindow, h.peakWindowCost = intervalCounts{}, intervalCounts{}, 0
 	for age := intervalCount - 1; age > 0; age-- {
 		h.latestWindow.addCounts(*h.getInterval(age), 1)
 		if expiredAge := age + windowIntervalCount; expiredAge < intervalCount {
 			h.latestWindow.addCounts(*h.getInterval(expiredAge), -1)
 		}
-		_, cost := h.latestWindow.sumCompletions()
-		h.peakWindowCost = max(h.peakWindowCost, cost)
+		if _, cost := h.latestWindow.sumCompletions(); cost > h.peakWindowCost {
+			h.peakWindow, h.peakWindowCost = h.latestWindow, cost
+		}
 	}
 	return true
 }

@@ -31,26 +31,32 @@ var classCosts = [classCount]int{ClassRead: 1, ClassWrite: 4}
 // A policy is the congestion at which the limit aims, and its lower bound.
 type policy struct {
 	targetCongestion time.Duration
-	// minCost and the cost that completes in minServiceTime may always run. The congestion can have other
+	// minCost and the operations that complete in minServiceTimes may always run. The congestion can have other
 	// causes than this client, and a lower limit would then only lower the throughput.
-	minCost        int
-	minServiceTime time.Duration
+	minCost         int
+	minServiceTimes [classCount]time.Duration
 }
 
 func (p policy) getMinLimit(history *loadHistory) int {
-	return p.minCost + history.estimateCost(p.minServiceTime)
+	limit := p.minCost
+	for class, count := range history.peakWindow.completionCounts {
+		limit += int(time.Duration(count*classCosts[class]) * p.minServiceTimes[class] / windowLength)
+	}
+	return limit
 }
 
 var (
 	// The target is far above the queueing of a cluster below its capacity, and far below the
 	// timeouts that send items to spares.
 	delayingPolicy = policy{
-		targetCongestion: 100 * time.Millisecond, minCost: 256, minServiceTime: 250 * time.Millisecond,
+		targetCongestion: 100 * time.Millisecond, minCost: 256,
+		minServiceTimes: [...]time.Duration{ClassRead: 250 * time.Millisecond, ClassWrite: 250 * time.Millisecond},
 	}
-	// A gateway that is short of CPU time also delays its refusals by the congestion, and a write
-	// takes up to 10 times as long as a read.
+	// A gateway that is short of CPU time also delays its refusals by the congestion. The queues of reads
+	// delay a write in each of its rounds.
 	sheddingPolicy = policy{
-		targetCongestion: 30 * time.Millisecond, minCost: 16, minServiceTime: 125 * time.Millisecond,
+		targetCongestion: 30 * time.Millisecond, minCost: 16,
+		minServiceTimes: [...]time.Duration{ClassRead: 125 * time.Millisecond, ClassWrite: 250 * time.Millisecond},
 	}
 )
 

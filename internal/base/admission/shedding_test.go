@@ -84,3 +84,14 @@ func TestReservationPassesItsSlotToOneOperation(t *testing.T) {
 		require.NoError(t, limiter.AcquireSlot(t.Context(), ClassRead))
 	})
 }
+
+func TestSheddingLeavesAWriteTwiceTheTimeOfARead(t *testing.T) {
+	const completionCount = 400 // In windowLength.
+	for class, expectedCount := range map[Class]int{ClassRead: 100, ClassWrite: 200} {
+		var history loadHistory
+		history.getInterval(0).completionCounts[class] = completionCount
+		history.advanceTime(windowLength)
+		limit := sheddingPolicy.getMinLimit(&history)
+		require.Equal(t, expectedCount, (limit-sheddingPolicy.minCost)/classCosts[class])
+	}
+}
