@@ -14,7 +14,7 @@ The limiter's state was logged 4 times a second, with 40 nodes and 4 gateways on
 |-|-|-|
 |A refused read wrote two records and awaited a sync|The client refused it after the gateway had logged its start|The gateway reserves the slot first. Refusals get at most 100 records a second, and await no sync|
 |Over HTTP/2, refusals took 1.2 s while the limiter had no waiter|The requests waited in the sockets. Those that were then admitted had little of their timeouts left|A connection whose reads have filled their buffers for 100 ms is refused until it is drained|
-|Writes took 1.1 to 4.2 s at the median, and reads 0.2 to 0.4 s|The lower bound of 250 ms of work held the congestion at 150 ms, and a write waits for the slowest of 28 nodes and two further rounds|125 ms while shedding|
+|Writes took 1.1 to 4.2 s at the median, and reads 0.2 to 0.4 s|The lower bound of 250 ms of work held the congestion at 150 ms, and a write waits for the slowest of 28 nodes and two further rounds|125 ms of reads while shedding|
 |Gateways got 0.3 vCPUs each, and had a backlog|They share the cores with 40 nodes of equal weight, which use spare time for smaller batches|None; see below|
 |26 writers for each gateway were refused on a new cluster|Their slow start looked like growth, against a throughput of almost 0|Growth counts only above 256 reads or 64 writes|
 |At 8 times the load, the generator ran 2 s late|Each dial that a gateway closed had cost it the key shares of a handshake|`bench` waits 10 ms after a failed dial. **This is no gain of the product**|
@@ -41,6 +41,8 @@ One run each on an idle machine: 40 nodes and 4 gateways on 4 vCPUs ("shared"), 
 The worst second is of seconds 4 to 7. The lower bound trades the count of reads at 8 × over HTTP/2 for timely answers at 2 ×.
 
 The wait was best over HTTP/1.1, where a connection carries no further request meanwhile. It is not shipped, because it cannot end for a closed loop with more workers than the limit: some always wait for longer, and each refusal prolongs the shedding. The gateway instead delays the refusals above 2,000 a second for each processor by 50 ms, which needs no state in the limiter. Its gain was not measured by itself.
+
+These variants applied 125 ms to writes too. A preload of 1,000 workers then sank to 11 writes in flight for each gateway, and its throughput fell with the limit, so writes keep 250 ms.
 
 My first guess was that the wait would protect a gateway from any caller. It does not: a caller with free streams or connections sends at its own rate. The priority of the gateways showed no clear gain, and at nice −10 on 2 vCPUs it starved the nodes, so that fewer writes were served.
 
