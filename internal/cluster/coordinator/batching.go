@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/network/transport"
 )
 
 // A packet costs far more CPU time than the message in it, so each message waits
@@ -22,6 +23,10 @@ const (
 	congestionAllowance = 3 * time.Millisecond
 	batchDelayFactor    = 2
 	maxBatchDelay       = 30 * time.Millisecond
+	// replySlackMargin covers the lateness of a node's timer. Beyond maxReplySlack, a busy node has
+	// synced for another call, and a slow disk would only be noticed later.
+	replySlackMargin = 2 * time.Millisecond
+	maxReplySlack    = 16 * time.Millisecond
 )
 
 // scaleByCongestion multiplies a delay that operations tolerate, by up to 3 from a batchDelay of 4 ms.
@@ -76,7 +81,14 @@ func (e *execution) assignSlack(calls []outgoingMessage) {
 	}
 	for index, roundTrip := range roundTrips {
 		if roundTrip > 0 {
-			calls[index].slack = max(critical-roundTrip-voteMargin, 0) / 2
+			calls[index].slack = divideSlack(critical - roundTrip)
 		}
 	}
+}
+
+// divideSlack divides the time by which a node is nearer than the group that ends the step. The node
+// may wait to share a sync for most of what the request has not used. See journal/sync-deadlines.md.
+func divideSlack(total time.Duration) transport.Slack {
+	send := max(total-voteMargin, 0) / 2
+	return transport.Slack{Send: send, Reply: min(max(total-send-replySlackMargin, 0), maxReplySlack)}
 }

@@ -34,7 +34,7 @@ func (*cannedCaller) GetPeerState(node placement.NodeID) transport.PeerState {
 }
 
 func (c *cannedCaller) SendWithin(
-	_ time.Duration, node placement.NodeID, messageType uint8, _ []byte, onReply func([]byte, error),
+	_ transport.Slack, node placement.NodeID, messageType uint8, _ []byte, onReply func([]byte, error),
 ) {
 	body := c.vote
 	if protocol.Type(messageType) == protocol.TypeStore {

@@ -58,7 +58,7 @@ type outgoingMessage struct {
 	request protocol.Request
 	body    []byte
 	// slack is the delay that the operation tolerates without ending later.
-	slack time.Duration
+	slack transport.Slack
 }
 
 func (c *Coordinator) newExecution(isRead bool) *execution {
@@ -135,12 +135,13 @@ func (e *execution) sendMessage(message outgoingMessage) {
 	pool, node, messageType := e.coordinator.pool, message.node, message.request.GetType()
 	call, _ := message.request.(register.Call)
 	now := time.Duration(e.coordinator.getUptime())
-	expectedAt := now + message.slack + e.batchDelay + e.coordinator.routes[node.Group].limitRoundTrip(pool.GetPeerState(node).RoundTripTime, now)
+	slack := transport.Slack{Send: message.slack.Send + e.batchDelay, Reply: message.slack.Reply}
+	expectedAt := now + slack.Send + slack.Reply + e.coordinator.routes[node.Group].limitRoundTrip(pool.GetPeerState(node).RoundTripTime, now)
 	times := e.selectTracker(call)
 	if times != nil {
 		times.ExpectReply(node, expectedAt)
 	}
-	pool.SendWithin(message.slack+e.batchDelay, node, uint8(messageType), message.body, func(body []byte, err error) {
+	pool.SendWithin(slack, node, uint8(messageType), message.body, func(body []byte, err error) {
 		reply := acquireReply(call)
 		defer releaseReply(call, reply)
 		isAliased, decodeErr := codec.DecodeAndReportAliasing(body, reply)

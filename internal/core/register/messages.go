@@ -1,6 +1,8 @@
 package register
 
 import (
+	"time"
+
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -122,6 +124,8 @@ type PrepareRequest struct {
 	IsLowPriority bool
 	// Ticket orders the other prepares. See [Reservation].
 	Ticket Ticket
+	// SyncSlack is the time for which the vote may wait to share a sync. The receiver sets it.
+	SyncSlack time.Duration
 }
 
 // GetType implements [protocol.Request].
@@ -166,6 +170,8 @@ type AcceptRequest struct {
 	ItemEpochs  ItemEpochs
 	// IsChosen makes the request a [CommitNotice] too. A write-back must not set it.
 	IsChosen bool
+	// SyncSlack is as in a [PrepareRequest].
+	SyncSlack time.Duration
 }
 
 // GetType implements [protocol.Request].

@@ -10,7 +10,7 @@ import (
 // Caller is the part of a [Pool] that protocol code uses. The simulation has another implementation.
 type Caller interface {
 	Send(node placement.NodeID, messageType uint8, priority Priority, body []byte, onReply func(body []byte, err error))
-	SendWithin(maxDelay time.Duration, node placement.NodeID, messageType uint8, body []byte, onReply func([]byte, error))
+	SendWithin(slack Slack, node placement.NodeID, messageType uint8, body []byte, onReply func([]byte, error))
 	Notify(node placement.NodeID, messageType uint8, priority Priority, body []byte)
 	NotifyWithin(maxDelay time.Duration, node placement.NodeID, messageType uint8, body []byte)
 	Call(ctx context.Context, node placement.NodeID, messageType uint8, priority Priority, body []byte) ([]byte, error)

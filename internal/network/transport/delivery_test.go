@@ -257,3 +257,17 @@ func TestTrafficIsCountedByPeerAndType(t *testing.T) {
 		t.Errorf("pool traffic is %v, expected %v", actual, expected)
 	}
 }
+
+func TestServerReceivesTheReplySlackWithinItsLimit(t *testing.T) {
+	f := newFixture(t)
+	slacks := make(chan time.Duration, 1)
+	f.startServer(func(request *Request) { slacks <- request.GetReplySlack() })
+	pool := f.startPool(PoolOptions{})
+	for sent, expected := range map[time.Duration]time.Duration{
+		-time.Second: 0, 0: 0, 2900 * time.Microsecond: 2 * time.Millisecond,
+		time.Hour: MaxCallDelay.Truncate(time.Millisecond),
+	} {
+		pool.SendWithin(Slack{Reply: sent}, testNode, 0, nil, func([]byte, error) {})
+		require.Equal(t, expected, receiveValue(t, slacks), "sent %v", sent)
+	}
+}

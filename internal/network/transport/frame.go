@@ -29,7 +29,7 @@ func (k frameKind) hasMessage() bool {
 
 // headerSize is fixed, so that a reader validates a frame before it allocates
 // the body and needs no buffer to look ahead.
-const headerSize = 11
+const headerSize = 12
 
 type frame struct {
 	// isPoll is not sent. It marks a request of [Pool.Poll].
@@ -37,14 +37,16 @@ type frame struct {
 	kind        frameKind
 	messageType uint8
 	priority    Priority
-	callID      uint32
-	body        []byte
+	// replySlackMilliseconds is [Slack.Reply] in a request, and otherwise 0.
+	replySlackMilliseconds uint8
+	callID                 uint32
+	body                   []byte
 }
 
 func appendFrame(buffer []byte, f frame) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(f.body)))
 	buffer = binary.BigEndian.AppendUint32(buffer, f.callID)
-	buffer = append(buffer, byte(f.kind), f.messageType, byte(f.priority))
+	buffer = append(buffer, byte(f.kind), f.messageType, byte(f.priority), f.replySlackMilliseconds)
 	return append(buffer, f.body...)
 }
 
@@ -59,6 +61,8 @@ func readFrame(reader io.Reader, header *[headerSize]byte, maxBodySize uint32) (
 		kind:        frameKind(header[8]),
 		messageType: header[9],
 		priority:    Priority(header[10]),
+
+		replySlackMilliseconds: header[11],
 	}
 	if f.kind == kindCertificate {
 		maxBodySize = maxCertificateFrameSize

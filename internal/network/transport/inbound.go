@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
@@ -38,8 +39,9 @@ type Request struct {
 	Type     uint8
 	Priority Priority
 	// isBodyPooled is true while Body is from allocateBody.
-	isBodyPooled bool
-	callID       uint32
+	isBodyPooled           bool
+	replySlackMilliseconds uint8
+	callID                 uint32
 	// Body belongs to the handler.
 	Body []byte
 	// session is nil for a notification and after the reply.
@@ -52,6 +54,11 @@ type Request struct {
 // or failure, and must not retain body.
 func NewLocalRequest(onResult func(body []byte, isSuccess bool)) *Request {
 	return &Request{Sender: new(Sender), onResult: onResult}
+}
+
+// GetReplySlack returns the caller's [Slack.Reply], and at most [MaxCallDelay].
+func (r *Request) GetReplySlack() time.Duration {
+	return min(time.Duration(r.replySlackMilliseconds)*time.Millisecond, MaxCallDelay)
 }
 
 // ReleaseBody passes the body of a received request to [ReleaseBody], once.
@@ -127,7 +134,7 @@ func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodyS
 				Sender: sender, Type: f.messageType, Priority: f.priority, Body: f.body, isBodyPooled: true,
 			}
 			if f.kind == kindRequest {
-				request.session, request.callID = s, f.callID
+				request.session, request.callID, request.replySlackMilliseconds = s, f.callID, f.replySlackMilliseconds
 			}
 			handler(request)
 		case kindPing:

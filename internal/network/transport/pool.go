@@ -118,11 +118,13 @@ func (p *Pool) Notify(node placement.NodeID, messageType uint8, priority Priorit
 	_ = p.sendMessage(node, frame{kind: kindNotification, messageType: messageType, priority: priority, body: body}, 0, nil)
 }
 
-// SendWithin is like [Pool.Send] with PriorityClient, but the request waits up to
-// maxDelay, and at most [MaxCallDelay], to share a packet with a later message.
-func (p *Pool) SendWithin(maxDelay time.Duration, node placement.NodeID, messageType uint8, body []byte, onReply func(body []byte, err error)) {
+// SendWithin is like [Pool.Send] with PriorityClient, but the call may take longer by slack.
+func (p *Pool) SendWithin(
+	slack Slack, node placement.NodeID, messageType uint8, body []byte, onReply func(body []byte, err error),
+) {
 	request := frame{kind: kindRequest, messageType: messageType, priority: PriorityClient, body: body}
-	if err := p.sendMessage(node, request, min(maxDelay, MaxCallDelay), onReply); err != nil {
+	request.replySlackMilliseconds = uint8(min(max(slack.Reply, 0), MaxCallDelay) / time.Millisecond)
+	if err := p.sendMessage(node, request, min(slack.Send, MaxCallDelay), onReply); err != nil {
 		onReply(nil, err)
 	}
 }

@@ -28,9 +28,17 @@ const (
 // MaxBodySize is the largest message body in bytes.
 const MaxBodySize = 8 << 20
 
-// MaxCallDelay limits [Pool.SendWithin], so that a delayed request does not pass
+// MaxCallDelay limits each part of a [Slack], so that a delayed call does not pass
 // for a silent node.
 const MaxCallDelay = minPingDelay / 2
+
+// Slack is the time by which a call may take longer, so that it shares work with other calls.
+type Slack struct {
+	// Send is the time for which the request may wait to share a packet.
+	Send time.Duration
+	// Reply is the time for which the server may wait to share a sync. It is rounded down to milliseconds.
+	Reply time.Duration
+}
 
 // Errors of calls that were not sent.
 var (

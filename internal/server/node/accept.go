@@ -21,6 +21,7 @@ func (n *node) serveAccept(request *transport.Request, message *register.AcceptR
 	} else {
 		message.Origin = nil
 	}
+	message.SyncSlack = request.GetReplySlack()
 	castVote(n, request, message, n.replica.HandleAccept)
 }
 

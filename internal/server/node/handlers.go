@@ -63,7 +63,10 @@ func (n *node) handleRequest(request *transport.Request) {
 			n.serveStore(request, message)
 		}
 	case protocol.TypePrepare:
-		serveVote(n, request, n.replica.HandlePrepare)
+		decodeRequest(n, request, func(message *register.PrepareRequest) {
+			message.SyncSlack = request.GetReplySlack()
+			castVote(n, request, message, n.replica.HandlePrepare)
+		})
 	case protocol.TypeAccept:
 		decodeRequest(n, request, func(message *register.AcceptRequest) { n.serveAccept(request, message) })
 	case protocol.TypeCheckItem:
@@ -232,10 +235,6 @@ func decodeRequest[T any, P messagePointer[T]](n *node, request *transport.Reque
 	if message := P(new(T)); decodeBody(request, message) && n.admitMessage(request, message) {
 		serve(message)
 	}
-}
-
-func serveVote[T any, P messagePointer[T]](n *node, request *transport.Request, handle func(P, func(*register.Vote))) {
-	decodeRequest(n, request, func(message P) { castVote(n, request, message, handle) })
 }
 
 func castVote[P any](n *node, request *transport.Request, message P, handle func(P, func(*register.Vote))) {

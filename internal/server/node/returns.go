@@ -13,6 +13,7 @@ import (
 // serveStore stores the item of an authorized request. A spare of a handoff group may return any
 // slot, so it could fill all 7 homes with forged items unless another member confirms each.
 func (n *node) serveStore(request *transport.Request, message *register.StoreRequest) {
+	message.SyncSlack = request.GetReplySlack()
 	storeItem := func() {
 		castVote(n, request, message, func(message *register.StoreRequest, reply func(*register.Vote)) {
 			n.replica.HandleStore(message, reply)

@@ -44,6 +44,7 @@ type Storage interface {
 	ListIDs(table store.Table, prefix uint16) []store.ID
 	VisitValues(ctx context.Context, table store.Table, options store.VisitOptions, visit store.Visitor) error
 	OnDurable(callback func())
+	OnDurableWithin(slack time.Duration, callback func())
 	GetStatistics() store.Statistics
 }
 

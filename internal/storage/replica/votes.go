@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -13,8 +14,11 @@ var errNotReady = errors.New("node is catching up or has no usable epoch")
 // It runs with the key's range locked. record is reused afterwards, so vote must not point into it.
 type voteFunc func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (isChanged bool, err error)
 
-// castVote applies apply and passes the vote to reply once it is durable.
-func (r *Replica) castVote(key placement.KeyID, path string, needsActiveEpoch bool, apply voteFunc, reply func(*register.Vote)) {
+// castVote applies apply and passes the vote to reply once it is durable. Its sync may start after syncSlack.
+func (r *Replica) castVote(
+	path string, syncSlack time.Duration, needsActiveEpoch bool, apply voteFunc, reply func(*register.Vote),
+) {
+	key := r.Map.HashPath(path)
 	keys := r.lockRange(key)
 	clusterMap := r.Map.Get()
 	role, isVoter := r.getRole(clusterMap, key.GetRange())
@@ -28,7 +32,11 @@ func (r *Replica) castVote(key placement.KeyID, path string, needsActiveEpoch bo
 		reply(&register.Vote{Role: role})
 		return
 	}
-	r.Storage.OnDurable(func() { reply(vote) })
+	if onDurable := func() { reply(vote) }; syncSlack > 0 {
+		r.Storage.OnDurableWithin(syncSlack, onDurable)
+	} else {
+		r.Storage.OnDurable(onDurable)
+	}
 }
 
 func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, vote *register.Vote, isVoter bool, apply voteFunc) error {
@@ -75,14 +83,14 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 
 // HandlePrepare answers request through reply.
 func (r *Replica) HandlePrepare(request *register.PrepareRequest, reply func(*register.Vote)) {
-	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
+	r.castVote(request.Path, request.SyncSlack, true, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
 		return r.applyPrepare(request, state, record, vote, isVoter)
 	}, reply)
 }
 
 // HandleStore stores the item of request, and answers through reply once it is durable.
 func (r *Replica) HandleStore(request *register.StoreRequest, reply func(*register.Vote)) {
-	r.castVote(r.Map.HashPath(request.Path), request.Path, true, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
+	r.castVote(request.Path, request.SyncSlack, true, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
 		var isChanged bool
 		var err error
 		if request.Ballot != (register.Ballot{}) {
@@ -116,7 +124,7 @@ func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*regi
 		return
 	}
 	var unsynced *keyState
-	r.castVote(r.Map.HashPath(request.Path), request.Path, false, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
+	r.castVote(request.Path, request.SyncSlack, false, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
 		if stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group); !isVoter || !isPrimary || request.ItemEpochs.IsOutdated(stripe, vote.Epoch) {
 			return false, nil
 		}

@@ -28,6 +28,9 @@ type batch struct {
 	offset    int64
 	data      []byte
 	callbacks []func()
+	// urgentCount counts the callbacks without slack. dueAt is the earliest deadline of the others, or zero.
+	urgentCount int
+	dueAt       time.Time
 	// isDue is true once a sync is requested. Only the last batch may be not due.
 	isDue bool
 	// isStarted is true once the writer has taken the batch; data is then constant.
@@ -44,13 +47,21 @@ const maxIdleBatchCount = 3
 // durable, before it returns if they already are. The callback must not block.
 // It is never called after a fatal error, and is delayed while earlier writes
 // wait for disk space.
-func (s *Store) OnDurable(callback func()) {
+func (s *Store) OnDurable(callback func()) { s.OnDurableWithin(0, callback) }
+
+// OnDurableWithin is [Store.OnDurable], but requests the sync only after slack, unless another
+// caller has by then.
+func (s *Store) OnDurableWithin(slack time.Duration, callback func()) {
 	s.mutex.Lock()
 	isDurable := len(s.queue) == 0 && s.fatalError == nil
 	if len(s.queue) > 0 && s.fatalError == nil {
 		last := s.queue[len(s.queue)-1]
-		last.callbacks = append(last.callbacks, callback)
-		s.requestSync()
+		if last.callbacks = append(last.callbacks, callback); slack > 0 {
+			s.scheduleSync(last, slack)
+		} else {
+			last.urgentCount++
+			s.requestSync()
+		}
 	}
 	s.mutex.Unlock()
 	if isDurable {
@@ -314,7 +325,29 @@ func (s *Store) requestSync() {
 		return
 	}
 	if last := s.queue[len(s.queue)-1]; !last.isDue {
-		last.isDue = true
+		if last.isDue = true; !last.dueAt.IsZero() {
+			s.syncTimer.Stop()
+		}
 		sendSignal(s.writerSignal)
 	}
+}
+
+// scheduleSync makes the last batch of the queue due within slack.
+func (s *Store) scheduleSync(last *batch, slack time.Duration) {
+	if last.isDue {
+		return
+	}
+	dueAt := time.Now().Add(slack)
+	if !last.dueAt.IsZero() && !dueAt.Before(last.dueAt) {
+		return
+	}
+	if last.dueAt = dueAt; s.syncTimer != nil {
+		s.syncTimer.Reset(slack)
+		return
+	}
+	s.syncTimer = time.AfterFunc(slack, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.requestSync()
+	})
 }

@@ -10,7 +10,7 @@ const (
 	// syncIntervalFactor is the least time between the starts of two commits under load, as a
 	// multiple of the mean duration of a commit.
 	syncIntervalFactor = 6
-	// The load is the number of waiters that arrive during one commit. Pacing begins at
+	// The load is the number of waiters without slack that arrive during one commit. Pacing begins at
 	// minPacedLoad, and is full from fullyPacedLoad. Below that, it would save few commits.
 	minPacedLoad   = 0.75
 	fullyPacedLoad = 1.5

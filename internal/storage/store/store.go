@@ -171,6 +171,7 @@ type Store struct {
 	usedBytes         int64              // sum over segments
 	postponedBytes    int64              // garbage that postponed segments retained at the last chooseVictims
 	lazySyncTimer     *time.Timer        // nil while the store is idle
+	syncTimer         *time.Timer        // expires at the dueAt of the last batch; nil before its first use
 	hasRecentAppend   bool               // since lazySyncTimer last expired
 	statistics        Statistics         // DiskBytes is computed on demand
 	visitCount        int                // calls of VisitValues in progress

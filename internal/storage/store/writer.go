@@ -80,7 +80,7 @@ func (s *Store) commitDueBatches() error {
 		}
 		current := s.queue[0]
 		current.isStarted = true
-		waiterCount := len(current.callbacks)
+		waiterCount := current.urgentCount
 		s.mutex.Unlock()
 
 		if len(current.data) > 0 {

@@ -169,6 +169,8 @@ func (d *disk) OnDurable(callback func()) {
 	d.startSync()
 }
 
+func (d *disk) OnDurableWithin(_ time.Duration, callback func()) { d.OnDurable(callback) }
+
 func (d *disk) Sync(ctx context.Context) error {
 	if d.durableCount == len(d.log) {
 		return nil

@@ -123,7 +123,7 @@ func (e *endpoint) GetCongestion() time.Duration {
 }
 
 // SendWithin sends a notice if onReply is nil.
-func (e *endpoint) SendWithin(maxDelay time.Duration, node placement.NodeID, messageType uint8, body []byte, onReply func([]byte, error)) {
+func (e *endpoint) SendWithin(slack transport.Slack, node placement.NodeID, messageType uint8, body []byte, onReply func([]byte, error)) {
 	if e.beforeSend != nil {
 		e.beforeSend()
 	}
@@ -131,8 +131,8 @@ func (e *endpoint) SendWithin(maxDelay time.Duration, node placement.NodeID, mes
 		return
 	}
 	x := &exchange{caller: e, target: node, messageType: protocol.Type(messageType), body: bytes.Clone(body), onReply: onReply}
-	if maxDelay > 0 {
-		x.batchDelay = e.world.drawDuration(maxDelay)
+	if slack.Send > 0 {
+		x.batchDelay = e.world.drawDuration(slack.Send)
 	}
 	e.Connect(node)
 	e.world.checker.checkRequest(x)
@@ -140,18 +140,18 @@ func (e *endpoint) SendWithin(maxDelay time.Duration, node placement.NodeID, mes
 }
 
 func (e *endpoint) Send(node placement.NodeID, messageType uint8, _ transport.Priority, body []byte, onReply func([]byte, error)) {
-	e.SendWithin(0, node, messageType, body, onReply)
+	e.SendWithin(transport.Slack{}, node, messageType, body, onReply)
 }
 
 func (e *endpoint) Notify(node placement.NodeID, messageType uint8, _ transport.Priority, body []byte) {
-	e.SendWithin(0, node, messageType, body, nil)
+	e.SendWithin(transport.Slack{}, node, messageType, body, nil)
 }
 
 func (e *endpoint) NotifyWithin(maxDelay time.Duration, node placement.NodeID, messageType uint8, body []byte) {
 	if protocol.Type(messageType) == protocol.TypeCommit {
 		e.world.interruptCommit(e)
 	}
-	e.SendWithin(maxDelay, node, messageType, body, nil)
+	e.SendWithin(transport.Slack{Send: maxDelay}, node, messageType, body, nil)
 }
 
 func (e *endpoint) Call(ctx context.Context, node placement.NodeID, messageType uint8, _ transport.Priority, body []byte) ([]byte, error) {
@@ -161,7 +161,7 @@ func (e *endpoint) Call(ctx context.Context, node placement.NodeID, messageType 
 	var replyBody []byte
 	var replyErr error
 	isAnswered := e.waitForWakeup(ctx, timing.NoTimeout, func(waiting *waiter) {
-		e.SendWithin(0, node, messageType, body, func(body []byte, err error) {
+		e.SendWithin(transport.Slack{}, node, messageType, body, func(body []byte, err error) {
 			replyBody, replyErr = body, err
 			waiting.resumeTask(true)
 		})
