@@ -49,17 +49,25 @@ func (f *File) readCached(buffer []byte, offset int64) (count int, isMiss bool) 
 	}
 }
 
-func (f *File) syncData() error {
+func (f *File) syncData() error { return f.runSync("fdatasync", opcodeDataSync, unix.Fdatasync) }
+
+// SyncFile is [os.File.Sync] without a blocked thread. The caller must not close file meanwhile.
+func SyncFile(file *os.File) error {
+	return (&File{File: file, descriptor: int(file.Fd())}).runSync("fsync", opcodeSync, unix.Fsync)
+}
+
+// runSync uses blockingSync if the kernel refuses opcode.
+func (f *File) runSync(name string, opcode uint16, blockingSync func(descriptor int) error) error {
 	if queue := acquireSyncQueue(); queue != nil {
 		defer releaseSyncQueue(queue)
-		if f.RunSystemCall("io_submit", queue.submitSync) == nil {
+		if f.RunSystemCall("io_submit", func(descriptor int) error { return queue.submitSync(opcode, descriptor) }) == nil {
 			if err := queue.waitForSync(); err != nil {
-				return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+				return &fs.PathError{Op: name, Path: f.Name(), Err: err}
 			}
 			return nil
 		}
 	}
-	return f.RunSystemCall("fdatasync", unix.Fdatasync)
+	return f.RunSystemCall(name, blockingSync)
 }
 
 // DropCache makes later reads of synced bytes return the content of the disk.

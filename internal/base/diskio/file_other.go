@@ -4,6 +4,7 @@ package diskio
 
 import (
 	"errors"
+	"os"
 	"syscall"
 )
 
@@ -14,6 +15,9 @@ const errCorruptStructure = syscall.EBADMSG
 func (*File) readCached([]byte, int64) (count int, isMiss bool) { return 0, false }
 
 func (f *File) syncData() error { return f.File.Sync() }
+
+// SyncFile is [os.File.Sync].
+func SyncFile(file *os.File) error { return file.Sync() }
 
 // DropCache fails with [errors.ErrUnsupported].
 func (*File) DropCache() error { return errors.ErrUnsupported }

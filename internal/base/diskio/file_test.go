@@ -100,3 +100,20 @@ func TestSyncReportsFileWithoutSyncSupport(t *testing.T) {
 		t.Errorf("Sync = %v, expected %v", err, unix.EINVAL)
 	}
 }
+
+func TestSyncFileSyncsFilesAndDirectoriesAndReportsErrors(t *testing.T) {
+	for path, expected := range map[string]error{
+		createFile(t, []byte{1}).Name(): nil, t.TempDir(): nil, os.DevNull: unix.EINVAL,
+	} {
+		file, err := os.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(SyncFile(file), file.Close()); !errors.Is(err, expected) {
+			t.Errorf("SyncFile(%s) = %v, expected %v", path, err, expected)
+		}
+		if err := SyncFile(file); !errors.Is(err, fs.ErrClosed) {
+			t.Errorf("SyncFile(%s) after Close = %v, expected %v", path, err, fs.ErrClosed)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 // Constants of linux/aio_abi.h.
 const (
+	opcodeSync           = 2 // IOCB_CMD_FSYNC
 	opcodeDataSync       = 3 // IOCB_CMD_FDSYNC
 	flagResultDescriptor = 1 // IOCB_FLAG_RESFD
 )
@@ -34,7 +35,7 @@ type completionEvent struct {
 	_      int64
 }
 
-// syncQueue is a Linux asynchronous I/O context for one fdatasync at a time. A
+// syncQueue is a Linux asynchronous I/O context for one sync at a time. A
 // kernel thread runs the sync and signals an eventfd, for which the goroutine
 // waits in the runtime's network poller.
 type syncQueue struct {
@@ -82,7 +83,7 @@ func newSyncQueue() *syncQueue {
 		return nil
 	}
 	file := os.NewFile(uintptr(descriptor), "eventfd")
-	queue := &syncQueue{block: controlBlock{opcode: opcodeDataSync, flags: flagResultDescriptor, resultDescriptor: uint32(descriptor)}}
+	queue := &syncQueue{block: controlBlock{flags: flagResultDescriptor, resultDescriptor: uint32(descriptor)}}
 	if queue.signal, err = file.SyscallConn(); err == nil {
 		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue.context)), 0); errno == 0 {
 			return queue
@@ -92,9 +93,9 @@ func newSyncQueue() *syncQueue {
 	return nil
 }
 
-// submitSync starts an fdatasync. After an error, none has started.
-func (q *syncQueue) submitSync(descriptor int) error {
-	q.block.descriptor = uint32(descriptor)
+// submitSync starts a sync. After an error, none has started.
+func (q *syncQueue) submitSync(opcode uint16, descriptor int) error {
+	q.block.opcode, q.block.descriptor = opcode, uint32(descriptor)
 	block := &q.block
 	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
 		return errno
@@ -103,7 +104,7 @@ func (q *syncQueue) submitSync(descriptor int) error {
 	return nil
 }
 
-// waitForSync returns the result of the submitted fdatasync.
+// waitForSync returns the result of the submitted sync.
 func (q *syncQueue) waitForSync() error {
 	var result error
 	err := q.signal.Read(func(uintptr) (isDone bool) {

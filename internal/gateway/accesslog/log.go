@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wayward-custody/sharevault/internal/base/diskio"
 )
 
 const (
@@ -62,7 +64,7 @@ type Log struct {
 // is 0, the oldest files are removed so that all files together stay below maxSize bytes.
 func Open(directory string, maxSize int64, logger *slog.Logger) (*Log, error) {
 	log := &Log{directory: directory, maxFileSize: cmp.Or(maxSize/maxFileCount, defaultMaxFileSize), isLimited: maxSize > 0, logger: logger}
-	log.syncFile, log.WriteLines, log.MaxBatchSize = (*os.File).Sync, log.writeBatch, log.maxFileSize
+	log.syncFile, log.WriteLines, log.MaxBatchSize = diskio.SyncFile, log.writeBatch, log.maxFileSize
 	log.hasRotated = make(chan struct{}, 1)
 	if err := log.startFile(); err != nil {
 		return nil, fmt.Errorf("open access log: %w", err)
