@@ -14,6 +14,9 @@ import (
 const (
 	hugePageSize     = 2 << 20
 	collapseInterval = 2 * time.Second
+	// collapseMemoryTime is the time for which a dense page is not collapsed again. The runtime may
+	// have split it meanwhile, by releasing a part.
+	collapseMemoryTime = time.Minute
 	// minResidentPercent of a huge page must be resident before it is collapsed, which bounds the added memory.
 	minResidentPercent = 80
 	// minFaultCount page faults since the previous pass start another.
@@ -37,6 +40,7 @@ func CollapseHugePages() {
 	if mode, err := os.ReadFile(hugePageModeFile); err != nil || bytes.Contains(mode, []byte("[never]")) {
 		return
 	}
+	collapsedAt := collapseTimes{}
 	for previous := (unix.Rusage{}); ; {
 		time.Sleep(collapseInterval)
 		var usage unix.Rusage
@@ -47,7 +51,9 @@ func CollapseHugePages() {
 		table, _ := os.ReadFile("/proc/self/maps") // Without it, no mapping is collapsed.
 		executable, _ := os.Executable()
 		for _, m := range parseMappings(string(table), executable) {
-			m.collapseDensePages()
+			for _, run := range collapsedAt.selectRuns(m.listDensePages(), time.Now()) {
+				run.collapsePages()
+			}
 		}
 	}
 }
@@ -72,9 +78,8 @@ func parseMappings(table, executable string) (mappings []mapping) {
 	return mappings
 }
 
-// collapseDensePages ignores failures, because a later pass repeats them and small pages also work.
-// A collapse changes no content, so m may have been unmapped or replaced.
-func (m mapping) collapseDensePages() {
+// listDensePages returns the ascending addresses of the huge pages of m that are mostly resident.
+func (m mapping) listDensePages() (pages []uintptr) {
 	residency := make([]byte, hugePageSize/os.Getpagesize())
 	for start := m.start; start < m.end; start += hugePageSize {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, start, hugePageSize, uintptr(unsafe.Pointer(&residency[0])))
@@ -83,7 +88,34 @@ func (m mapping) collapseDensePages() {
 			residentCount += int(flags & 1)
 		}
 		if errno == 0 && residentCount*100 >= len(residency)*minResidentPercent {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, hugePageSize, unix.MADV_COLLAPSE)
+			pages = append(pages, start)
 		}
 	}
+	return pages
+}
+
+// collapseTimes holds the time of the last collapse of each huge page.
+type collapseTimes map[uintptr]time.Time
+
+// selectRuns returns the runs of adjacent pages that are due for a collapse, and records that collapse. Each
+// call of the kernel waits for a worker on every CPU, even if its pages are huge already. See journal/read-tail.md.
+func (c collapseTimes) selectRuns(pages []uintptr, now time.Time) (runs []mapping) {
+	for _, page := range pages {
+		if at, isKnown := c[page]; isKnown && now.Sub(at) < collapseMemoryTime {
+			continue
+		}
+		c[page] = now
+		if last := len(runs) - 1; last >= 0 && runs[last].end == page {
+			runs[last].end += hugePageSize
+		} else {
+			runs = append(runs, mapping{page, page + hugePageSize})
+		}
+	}
+	return runs
+}
+
+// collapsePages ignores failures, because a later pass repeats them and small pages also work.
+// A collapse changes no content, so m may have been unmapped or replaced.
+func (m mapping) collapsePages() {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.start, m.end-m.start, unix.MADV_COLLAPSE)
 }

@@ -3,6 +3,7 @@ package heap
 import (
 	"os"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -36,11 +37,24 @@ func TestCollapseKeepsContentAndLeavesSparsePagesUnallocated(t *testing.T) {
 	require.NoError(t, unix.Madvise(sparse[os.Getpagesize():], unix.MADV_DONTNEED))
 
 	start := uintptr(unsafe.Pointer(&dense[0]))
-	mapping{start, start + 2*hugePageSize}.collapseDensePages()
+	runs := collapseTimes{}.selectRuns(mapping{start, start + 2*hugePageSize}.listDensePages(), time.Now())
+	require.Equal(t, []mapping{{start, start + hugePageSize}}, runs)
+	runs[0].collapsePages()
 	var residency byte
 	lastPage := start + 2*hugePageSize - uintptr(os.Getpagesize())
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE, lastPage, 1, uintptr(unsafe.Pointer(&residency)))
 	require.Zero(t, errno)
 	require.Zero(t, residency&1)
 	require.Equal(t, []byte{0, 255, 1}, []byte{dense[0], dense[hugePageSize-1], sparse[0]})
+}
+
+func TestAdjacentPagesShareACollapseThatIsNotSoonRepeated(t *testing.T) {
+	const size = hugePageSize
+	times, now := collapseTimes{}, time.Now()
+	require.Equal(t, []mapping{{size, 3 * size}, {4 * size, 5 * size}},
+		times.selectRuns([]uintptr{size, 2 * size, 4 * size}, now))
+	pages := []uintptr{size, 2 * size, 3 * size, 4 * size}
+	require.Equal(t, []mapping{{3 * size, 4 * size}}, times.selectRuns(pages, now.Add(collapseInterval)))
+	require.Empty(t, times.selectRuns(pages, now.Add(2*collapseInterval)))
+	require.Equal(t, []mapping{{size, 5 * size}}, times.selectRuns(pages, now.Add(2*collapseMemoryTime)))
 }
