@@ -81,14 +81,18 @@ func (e *execution) assignSlack(calls []outgoingMessage) {
 	}
 	for index, roundTrip := range roundTrips {
 		if roundTrip > 0 {
-			calls[index].slack = divideSlack(critical - roundTrip)
+			calls[index].slack = divideSlack(critical-roundTrip, e.batchDelay > 0)
 		}
 	}
 }
 
 // divideSlack divides the time by which a node is nearer than the group that ends the step. The node
-// may wait to share a sync for most of what the request has not used. See journal/sync-deadlines.md.
-func divideSlack(total time.Duration) transport.Slack {
+// may wait to share a sync for most of what the request has not used. In a congested cluster, it
+// should instead count the call as load, and pace all syncs. See journal/sync-deadlines.md.
+func divideSlack(total time.Duration, isCongested bool) transport.Slack {
 	send := max(total-voteMargin, 0) / 2
+	if isCongested {
+		return transport.Slack{Send: send}
+	}
 	return transport.Slack{Send: send, Reply: min(max(total-send-replySlackMargin, 0), maxReplySlack)}
 }
