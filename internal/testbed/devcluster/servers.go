@@ -26,8 +26,8 @@ const (
 	// collectorProcessorCount bounds what the audit takes from the other processes.
 	collectorProcessorCount = 4
 	// serverTimerSlack lengthens the 20 µs sleeps of each Go runtime's monitor
-	// thread. See journal/cpu-per-operation.md.
-	serverTimerSlack = 500 * time.Microsecond
+	// thread, and lets timers share wake-ups. See journal/read-tail.md.
+	serverTimerSlack = 2 * time.Millisecond
 	// terminationTimeout is the time from SIGTERM to SIGKILL.
 	terminationTimeout = 5 * time.Second
 	// shutdownTimeout replaces it when all processes stop at once, and compete for processors and the disk.
