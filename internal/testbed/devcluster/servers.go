@@ -101,10 +101,16 @@ func (c *Cluster) getLaunchSettings(s server) (role string, processorCount int, 
 		return collectorName, min(collectorProcessorCount, runtime.GOMAXPROCS(0)), scheduling
 	case s.isNode():
 		node := c.GetNodeID(s.Node)
-		scheduling.IsPinned, scheduling.CPUIndex = c.settings.UseNamespaces, int(node.Group)*placement.GroupSize+int(node.Member)
+		if c.settings.UseNamespaces {
+			scheduling.CPUIndex, scheduling.CPUCount = int(node.Group)*placement.GroupSize+int(node.Member), 1
+		}
 		return "node", 1, scheduling
 	}
 	processorCount = max(minGatewayProcessorCount, runtime.GOMAXPROCS(0)/c.settings.SiteCount)
+	// Otherwise the threads of one gateway wait for whole time slices of another's. See journal/read-tail.md.
+	if c.settings.UseNamespaces && processorCount*c.settings.SiteCount <= runtime.GOMAXPROCS(0) {
+		scheduling.CPUIndex, scheduling.CPUCount = s.Site*processorCount, processorCount
+	}
 	return "gateway", processorCount, scheduling
 }
 

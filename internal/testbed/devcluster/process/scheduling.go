@@ -17,9 +17,8 @@ import (
 type Scheduling struct {
 	// TimerSlack is the time by which the kernel may delay a timer.
 	TimerSlack time.Duration
-	// IsPinned restricts the process to the usable CPU with CPUIndex, modulo their count.
-	IsPinned bool
-	CPUIndex int
+	// CPUCount, unless 0, restricts the process to that many usable CPUs from CPUIndex, modulo their count.
+	CPUIndex, CPUCount int
 }
 
 const minCPUCountToExclude = 8
@@ -42,12 +41,14 @@ func (s Scheduling) ApplyToThread() {
 	runtime.LockOSThread()
 	// The settings only save CPU time, and a sandbox may refuse them.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(s.TimerSlack.Nanoseconds()), 0, 0, 0)
-	if !s.IsPinned {
+	if s.CPUCount == 0 {
 		return
 	}
 	if cpus := listUsableCPUs(); len(cpus) > 0 {
 		var selected unix.CPUSet
-		selected.Set(cpus[s.CPUIndex%len(cpus)])
+		for offset := range s.CPUCount {
+			selected.Set(cpus[(s.CPUIndex+offset)%len(cpus)])
+		}
 		_ = unix.SchedSetaffinity(0, &selected)
 	}
 }

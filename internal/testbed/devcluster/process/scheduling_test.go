@@ -10,7 +10,7 @@ import (
 func TestChildInheritsScheduling(t *testing.T) {
 	outputs := make(chan []byte)
 	go func() {
-		Scheduling{TimerSlack: 123 * time.Microsecond, IsPinned: true, CPUIndex: 1001}.ApplyToThread()
+		Scheduling{TimerSlack: 123 * time.Microsecond, CPUIndex: 1001, CPUCount: 1}.ApplyToThread()
 		output, _ := exec.Command("cat", "/proc/self/timerslack_ns", "/proc/self/status").CombinedOutput()
 		outputs <- output
 	}()
