@@ -23,6 +23,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [A put asks only the nearest write quorum](write-messages.md)
 - [Delegates take turns by ticket](hot-paths.md)
 - [Soft delete, and requests that are only partly understood](soft-delete.md)
+- [Retained versions in the register](retained-versions.md)
 - [Versions for users: settings, the HTTP API and rollback](rollback.md)
 - [The library's public surface](library-surface.md)
 - [Listing paths that are stored by hash](listing.md)

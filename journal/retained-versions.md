@@ -1,0 +1,47 @@
+# Retained versions in the register
+
+## Problem
+
+A trial as the application team overwrote 500 secrets with a bad deploy. The 200 that had been rotated since the last backup were lost, because a put erased the previous version within seconds. [rollback.md](rollback.md) covers the user's side; this entry covers the register and the nodes.
+
+## Where the versions live
+
+|Option|For|Against|
+|-|-|-|
+|**A list in the path's state**|One ballot for a put with its eviction, and for a change of several versions. Items are named by write ID, so nothing is copied|Every promise, accept and record of the path carries the list|
+|A derived register for each version|Repair and moves need no change|A second ballot for each put, a tombstone for each eviction, and no atomic metadata. Not built|
+
+An entry is a `Value`, like the latest version. Each function that took a `*Value` (move planning, spares, the end of a handoff) therefore works on an old version unchanged, and the other packages only gained a loop. An encoded string instead of a slice would have saved one allocation for each promise, but each commit would decode two of them.
+
+|Limit|Encoded proposal|Allocated by its decoding|
+|-|-|-|
+|1|228 B, as before|512 B|
+|3|369 B|960 B|
+|10|832 B|2,560 B|
+
+A plain read's reply has the same size under each limit (`TestPlainReadReplyOmitsTheHistory`). A state without a history keeps its encoding, so the signatures of stored proposals stay valid.
+
+## Decisions
+
+- **The mount's settings travel in the command.** The first idea was that voters report them in their promises, as they do their clocks, so that no client could be outdated. Nodes outside the signed set's voters lag by up to 10 s, though, and a client that changes the limit and then writes expects its own change. A writer already reads the signed set with a bound on its age, so the setting costs no message.
+- **Eviction is by version number, at a put,** as in Vault. By list position, the stable version would have displaced a recent one.
+- **Stability is measured by the voters' clocks** (`LatestSince`). The creation time is the writer's, and an import sets it to the past.
+- **One rule for the proposals that a read may omit.** A plain read could omit an unfinished destroy of an old version, and a read of that version could not. Two rules would also need two states in `Retraction`. Such a ballot now delays plain reads like a put.
+- **Evidence for each new write, and none for an old one.** A ballot used to check only its last write. An earlier put of a batch is now retained, and the refresh of an old version erases its previous items, so both are checked. A failed check fences that command alone. Checking the writes that are already retained would let one lost version block the path.
+- **The successor of an obsolete item depends on its version.** Waiting for all writes of the state would let a lost version prevent every erasure. Waiting for the latest alone would erase a refreshed old version before its refresh is verified; the model's `VERIFY_LATEST_ONLY` shows that. After a restart a node no longer knows the version of an obsolete item, and falls back to the latest.
+- **The history right is a positive rule.** The first design withheld the writes in the retained list. A reader that remembers a write ID would then get its shares in the 2 s between eviction and erasure. A node now sends only the latest write, an undecided one, or one that was the latest within 2 s of its own monotonic clock. Without that last case, a reader could starve on a busy path.
+- **Expiries take 8 bytes each.** The map of soft deletions has an entry of 24 B before its overhead, and was scanned whenever any key was due. With retained versions most of a full node's 2.7 million keys have an expiry. They now wait in a list for each bucket, as 4 bytes of the key and a second, and enter the map when due. This was calculated, not measured at that size.
+- **The irregularity summary hashes the write ID.** With a hash of the key, two missing items of one path cancelled each other, and repair would have seen neither.
+
+## Limits
+
+- Nodes cannot check that a proposed state follows from the previous one. A modified client with `write` can drop the list, and with `read` too can make an old write the latest. A check against the node's own record would deny honest proposals on each node that has missed a commit, and a refresh would still circumvent it.
+- A node learns an unfinished refresh of an old version from a write quorum of votes, and a ballot adopts it, without the item check that a latest write gets. If three sites lose its items before its commit, that version becomes unreadable.
+- Each version that reaches its retention costs a worker's ballot. A cluster whose secrets are each rewritten less than once a week runs one such ballot for each put. That load is not measured.
+
+## Verification
+
+- `model/retained_versions.pml`: 3 writes under a limit of 2 verify in 353,337 states, and 8 seeded bugs fail. With 4 writes the search did not end in 100 s.
+- The simulation's seeds from 300,000,000 retain versions. Before `rebalance` listed retained writes, 10 of the first 81 seeds with moves failed with "version 1 of 2: stripe 2 is not in its primary group".
+- The first run of the new seeds failed the final refresh of a path in 11 of 50 seeds. That check relied on a put to replace each write that has lost a stripe, because the simulation has no rebuild. In seeds with a history it now refreshes each whole write by its ID.
+- `history.CheckVersions` tests necessary conditions for each read of a version. An exact Porcupine model would have needed a new reduction, because the present one assumes that each result holds during one interval.
