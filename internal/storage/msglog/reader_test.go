@@ -157,14 +157,14 @@ func FuzzBlock(f *testing.F) {
 		}
 		return nil
 	})
-	f.Add(encodeReceipt(newItem(1)))
+	f.Add(new(receiptEncoder).encodeReceipt(newItem(1)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var record Record
 		for decoder := (blockDecoder{data: payload}); len(decoder.data) > 0; {
 			if decoder.readRecord(&record); decoder.hasFailed || record.Kind != KindMaterial {
 				continue
 			}
-			if decoded, err := decodeReceipt(encodeReceipt(&record.Material)); err != nil || !reflect.DeepEqual(decoded, record.Material) {
+			if decoded, err := decodeReceipt(new(receiptEncoder).encodeReceipt(&record.Material)); err != nil || !reflect.DeepEqual(decoded, record.Material) {
 				t.Fatalf("material %+v is %+v after a round trip, with error %v", record.Material, decoded, err)
 			}
 		}

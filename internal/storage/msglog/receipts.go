@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/storage/keyvalue"
 )
@@ -16,6 +17,7 @@ type ReceiptStore interface {
 	Count(table keyvalue.Table) int
 	ListIDs(table keyvalue.Table, prefix uint16) []keyvalue.ID
 	Get(table keyvalue.Table, id keyvalue.ID) ([]byte, error)
+	// Put must not retain value.
 	Put(table keyvalue.Table, id keyvalue.ID, value []byte) error
 	Delete(table keyvalue.Table, id keyvalue.ID) error
 }
@@ -64,7 +66,9 @@ func (r *Receipts) AddReceipt(material *Material) error {
 	if err := r.writer.CheckAvailability(); err != nil {
 		return err
 	}
-	err := r.store.Put(ReceiptTable, id, encodeReceipt(material))
+	encoder, _ := receiptEncoderPool.Get().(*receiptEncoder)
+	err := r.store.Put(ReceiptTable, id, encoder.encodeReceipt(material))
+	receiptEncoderPool.Put(encoder)
 	r.appendReceipt(id, material)
 	return err
 }
@@ -78,12 +82,21 @@ func (r *Receipts) appendReceipt(id keyvalue.ID, material *Material) {
 	w.lazyWaiters = append(w.lazyWaiters, func() { _ = r.store.Delete(ReceiptTable, id) })
 }
 
-// encodeReceipt returns the payload of a block that defines peer 0 and has material.
-func encodeReceipt(material *Material) []byte {
-	block := blockEncoder{data: make([]byte, 0, 128)}
-	block.appendRecord(kindPeer, &peerDefinition{peer: material.Peer})
-	block.appendMaterial(referenceIndex(0), material)
-	return block.data
+// receiptEncoder is the memory for one receipt.
+type receiptEncoder struct {
+	block      blockEncoder
+	definition peerDefinition
+}
+
+var receiptEncoderPool = sync.Pool{New: func() any { return new(receiptEncoder) }}
+
+// encodeReceipt returns the payload of a block that defines peer 0 and has material. It is valid
+// until the next call.
+func (e *receiptEncoder) encodeReceipt(material *Material) []byte {
+	e.block, e.definition = blockEncoder{data: e.block.data[:0]}, peerDefinition{peer: material.Peer}
+	e.block.appendRecord(kindPeer, &e.definition)
+	e.block.appendMaterial(referenceIndex(0), material)
+	return e.block.data
 }
 
 func decodeReceipt(data []byte) (Material, error) {

@@ -31,7 +31,7 @@ func (r *WitnessRequest) Code(c *codec.Codec) {
 		// Only a record that is being decoded is still zero.
 		var encoding []byte
 		if material.IsSent {
-			encoding = encodeReceipt(material)
+			encoding = new(receiptEncoder).encodeReceipt(material)
 		}
 		if c.Bytes(&encoding); !material.IsSent {
 			var err error

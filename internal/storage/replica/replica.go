@@ -270,9 +270,11 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	if record.GetFloor() != state.record.GetFloor() || record.HasUnresolvedPromise() != state.record.HasUnresolvedPromise() {
 		state.floorChangedAt = r.GetTime()
 	}
-	previous := state.record.Committed
-	state.record = *record
-	if previous.Ballot != record.Committed.Ballot {
+	if state.record.Committed.Ballot == record.Committed.Ballot {
+		state.record = *record
+	} else {
+		previous := state.record.Committed // It escapes to the heap, so only a commit may declare it.
+		state.record = *record
 		keys.replaceBallot(state.key, previous.Ballot, record.Committed.Ballot)
 		r.indexChangedWrites(keys, state.key, &previous.State, &record.Committed.State)
 		r.scheduleExpiry(keys, state.key, &previous.State, &record.Committed.State)
