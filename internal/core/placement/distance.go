@@ -100,6 +100,9 @@ func (m *Map) setDistancePlan(plan *DistancePlan) {
 
 // getFormatVersion returns the lowest format version that can represent m.
 func (m *Map) getFormatVersion() int {
+	if m.SurvivalGoal != "" {
+		return survivalGoalFormatVersion
+	}
 	if slices.ContainsFunc(m.Groups, func(group Group) bool { return group.CertificateName != "" }) {
 		return certificateNameFormatVersion
 	}

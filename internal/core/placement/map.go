@@ -8,11 +8,12 @@ import (
 )
 
 // Versions of the serialized [Map]. Version 2 adds [Map.Distance] and [Map.ProposedRoundTrips], and
-// version 3 [Group.CertificateName].
+// version 3 [Group.CertificateName], and version 4 [Map.SurvivalGoal].
 const (
 	MapFormatVersion             = 1
 	distanceFormatVersion        = 2
 	certificateNameFormatVersion = 3
+	survivalGoalFormatVersion    = 4
 )
 
 // RangeCount is the number of key ranges.
@@ -75,11 +76,16 @@ type Map struct {
 	Distance *DistancePlan `json:"distance,omitempty"`
 	// ProposedRoundTrips is set in a map file whose inventory has round trips that the cluster lacks.
 	ProposedRoundTrips RoundTrips `json:"proposed_round_trip_microseconds,omitempty"`
+	// SurvivalGoal is empty unless it is or has been [GoalRegion].
+	SurvivalGoal SurvivalGoal `json:"survival_goal,omitempty"`
 	// Published is set in a map file to which sites or groups were appended that the
 	// cluster does not have yet.
 	Published *Extent `json:"published,omitempty"`
 	// Signature is nil at version 0.
 	Signature *Signature `json:"signature,omitempty"`
+
+	// suspension is nil except in a result of [Map.WithSuspension].
+	suspension *activeSuspension
 }
 
 // Extent is a prefix of the sites and groups of a [Map].
@@ -130,6 +136,9 @@ func (m *Map) Validate() error {
 	}
 	if err := m.validateTopology(); err != nil {
 		return err
+	}
+	if err := m.SurvivalGoal.Validate(); err != nil {
+		return fmt.Errorf("survival_goal of the cluster map %w", err)
 	}
 	if err := errors.Join(m.validateRanges(m.Ranges), m.validateDistancePlan()); err != nil {
 		return err

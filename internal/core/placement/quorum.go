@@ -48,11 +48,14 @@ type Layout struct {
 	RangeVersion uint64
 	Primaries    [StripeCount]GroupID
 	Positions    [StripeCount]Positions
+	// Pair, unless it is zero, replaces the write and promise quorums of 3 groups.
+	Pair Pair
 }
 
 // GetLayout returns the voters of key.
 func (m *Map) GetLayout(key KeyID) Layout {
 	layout := Layout{Key: key, RangeVersion: m.GetRangeVersion(key.GetRange()), Primaries: m.GetPrimaries(key)}
+	layout.Pair = m.GetPair(key.GetRange())
 	for stripe, group := range layout.Primaries {
 		layout.Positions[stripe] = GetPositions(key, group)
 	}
@@ -78,6 +81,9 @@ func (l *Layout) FindStripe(group GroupID) (stripe int, isPrimary bool) {
 // those groups. An accept and a commit need one. Share positions of a smaller group do not count,
 // because catch-up may not restore its votes.
 func (l *Layout) IsWriteQuorum(voters VoterSet) bool {
+	if l.Pair.Term != 0 {
+		return l.Pair.isQuorum(voters, WriteMemberCount)
+	}
 	groupCount, shareCount := l.countVoters(voters, WriteMemberCount)
 	return groupCount >= WriteGroupCount && shareCount >= writeShareCount
 }
@@ -85,6 +91,9 @@ func (l *Layout) IsWriteQuorum(voters VoterSet) bool {
 // IsPromiseQuorum reports whether voters has 7 members in each of 3 groups, and 9 share positions in
 // those groups. A prepare needs one, so the replies to the 28 stores of a put suffice.
 func (l *Layout) IsPromiseQuorum(voters VoterSet) bool {
+	if l.Pair.Term != 0 {
+		return l.Pair.isQuorum(voters, MinActiveMemberCount)
+	}
 	groupCount, shareCount := l.countVoters(voters, MinActiveMemberCount)
 	return groupCount >= WriteGroupCount && shareCount >= promiseShareCount
 }

@@ -97,6 +97,10 @@ const (
 	TypeRetirementConfirm Type = 202
 	TypeRetirementHolders Type = 203
 
+	TypeSuspension Type = 210
+	// TypeConfirmTerm accompanies each read under the survival goal "region".
+	TypeConfirmTerm Type = 211
+
 	TypeAbsences Type = 220
 
 	TypeCompareCommitDigests Type = 221

@@ -1,0 +1,194 @@
+package failover
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
+)
+
+const (
+	// DefaultFailureTimeout is the time for which a site is down before it is suspended.
+	DefaultFailureTimeout = 3 * time.Second
+	// A worker surveys the nodes about every busyInterval while a site is down or a state is unfinished, and
+	// otherwise every idleInterval.
+	busyInterval = 500 * time.Millisecond
+	idleInterval = 5 * time.Second
+	// competitorDelay is the time that a worker leaves to one that has begun a term.
+	competitorDelay = 1500 * time.Millisecond
+	// termRandomBitCount low bits distinguish the terms of different workers.
+	termRandomBitCount = 32
+)
+
+// Worker arms, opens and closes the suspensions of a cluster. Any number of workers may run at once: each term is
+// a Paxos ballot on the nodes' registers, and the later phases of a term follow from its first.
+type Worker struct {
+	Surveyor
+	Map    *placement.LiveMap
+	Logger *slog.Logger
+	// FailureTimeout is normally [DefaultFailureTimeout]. No answer depends on it.
+	FailureTimeout time.Duration
+
+	// known is the highest register that witnesses have reported, and promisedAt the time of its last promise.
+	known                  suspension.Register
+	promisedAt, surveyedAt time.Time
+	observed               suspension.Observation
+	downSince              [placement.MaxSiteCount]time.Time
+}
+
+// Run returns when ctx ends. It sends nothing in a cluster that has never had the goal [placement.GoalRegion].
+func (w *Worker) Run(ctx context.Context) {
+	for {
+		clusterMap := w.Map.Get()
+		if clusterMap.SurvivalGoal != "" && w.isSurveyDue(clusterMap) {
+			w.runStep(ctx, clusterMap)
+		}
+		if w.Runtime.SleepFor(ctx, busyInterval/2+timing.DrawDuration(w.Runtime, busyInterval)) != nil {
+			return
+		}
+	}
+}
+
+func (w *Worker) isSurveyDue(clusterMap *placement.Map) bool {
+	state := &w.known.State
+	if _, isUnfinished := state.GetSuccessor(); isUnfinished || w.surveyedAt.IsZero() ||
+		state.Sites|w.observed.DownSites != 0 || state.Topology != suspension.PlanTopology(clusterMap) {
+		return true
+	}
+	if !state.IsArmed() {
+		return false
+	}
+	return w.Runtime.GetTimeSince(w.surveyedAt) >= idleInterval ||
+		state.Topology.SelectSites(clusterMap, w.isGroupUnreachable) != 0
+}
+
+func (w *Worker) isGroupUnreachable(group placement.GroupID) bool {
+	reachableCount := 0
+	for member := range placement.AllMembers.All() {
+		if w.Pool.GetPeerState(placement.NodeID{Group: group, Member: member}).IsReachable {
+			reachableCount++
+		}
+	}
+	return reachableCount < placement.WriteMemberCount
+}
+
+// runStep spreads the known register, observes the groups, and takes the steps that the result needs.
+func (w *Worker) runStep(ctx context.Context, clusterMap *placement.Map) {
+	request := &suspension.Request{Register: w.known, IsRequired: w.known.State.IsRequired(clusterMap, &w.observed)}
+	w.surveyedAt = w.Runtime.GetTime()
+	survey := w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), request, nil)
+	w.learnRegister(survey.GetWitnessed())
+	if w.observeGroups(clusterMap, survey); !w.known.State.Topology.IsInMap(clusterMap) {
+		return // The map of this process is outdated.
+	}
+	if _, isNeeded := w.planTerm(clusterMap, &w.known); isNeeded {
+		if w.promisedAt.IsZero() || w.Runtime.GetTimeSince(w.promisedAt) >= competitorDelay {
+			w.runTerm(ctx, clusterMap)
+		}
+	} else {
+		w.finishTerm(ctx, clusterMap, w.known.State)
+	}
+}
+
+func (w *Worker) learnRegister(reported suspension.Register) {
+	previous := w.known
+	if w.known.Merge(&reported); w.known.Promise != previous.Promise {
+		w.promisedAt = w.Runtime.GetTime()
+	}
+	if state := &w.known.State; *state != previous.State {
+		w.Logger.Info("suspension state changed", "term", state.Term>>termRandomBitCount, "phase", state.Phase,
+			"is_armed", state.IsArmed(), "sites", w.Map.Get().ListSiteNames(state.Sites))
+	}
+}
+
+func (w *Worker) observeGroups(clusterMap *placement.Map, survey Survey) {
+	isDown := func(group placement.GroupID) bool {
+		return survey.countMembers(group, func(placement.NodeID, *suspension.Status) bool { return true }) <
+			placement.WriteMemberCount
+	}
+	isRequired := func(_ placement.NodeID, status *suspension.Status) bool { return status.IsRequired }
+	observed := suspension.Observation{DownSites: w.known.State.Topology.SelectSites(clusterMap, isDown)}
+	observed.AreAllGroupsUp = !hasPresentGroup(clusterMap, isDown)
+	observed.IsRequired = hasPresentGroup(clusterMap, func(group placement.GroupID) bool {
+		return survey.countMembers(group, isRequired) >= register.WitnessCount
+	})
+	for site := range clusterMap.Sites {
+		if !w.observed.DownSites.Contains(site) {
+			w.downSince[site] = w.surveyedAt
+		}
+		if observed.DownSites.Contains(site) && w.Runtime.GetTimeSince(w.downSince[site]) >= w.FailureTimeout {
+			observed.FailedSites = observed.FailedSites.Add(site)
+		}
+	}
+	w.observed = observed
+}
+
+// hasPresentGroup reports whether a group of clusterMap that is not removed satisfies isMatch.
+func hasPresentGroup(clusterMap *placement.Map, isMatch func(placement.GroupID) bool) bool {
+	for group := range placement.GroupID(len(clusterMap.Groups)) {
+		if !clusterMap.IsRemoved(group) && isMatch(group) {
+			return true
+		}
+	}
+	return false
+}
+
+// planTerm is [suspension.State.PlanTerm], but also repeats a first state that a higher promise has overtaken.
+func (w *Worker) planTerm(clusterMap *placement.Map, current *suspension.Register) (suspension.State, bool) {
+	first, isNeeded := current.State.PlanTerm(clusterMap, &w.observed)
+	if state := &current.State; !isNeeded && state.Term != 0 && state.Phase.IsFirst() && current.Promise > state.Term {
+		return *state, state.Phase == suspension.PhaseArming && w.observed.AreAllGroupsUp ||
+			state.Phase != suspension.PhaseArming && state.Topology.IsTolerable(w.observed.DownSites)
+	}
+	return first, isNeeded
+}
+
+// runTerm installs a promise, and then the states that follow from the highest state of its quorum.
+func (w *Worker) runTerm(ctx context.Context, clusterMap *placement.Map) {
+	expected, _ := w.planTerm(clusterMap, &w.known)
+	term := (w.known.Promise>>termRandomBitCount+1)<<termRandomBitCount |
+		placement.Term(w.Runtime.Uint64()>>(64-termRandomBitCount))
+	promise := &installation{Worker: w, clusterMap: clusterMap, quorum: &expected}
+	w.learnRegister(suspension.Register{Promise: term})
+	// A state that a single member holds cannot be adopted, so that member does not count.
+	promise.isHeld = func(_ placement.NodeID, status *suspension.Status) bool {
+		return status.Promise == term && !status.State.IsAbove(&promise.request.State)
+	}
+	previous := w.known.State
+	if !promise.installRegister(ctx, suspension.Register{Promise: term, State: previous}) ||
+		!promise.intersectsTopology(&previous) {
+		return
+	}
+	expected.SetTerm(term)
+	w.finishTerm(ctx, clusterMap, expected)
+}
+
+// finishTerm installs state and its successors, until one fails or the term has ended.
+func (w *Worker) finishTerm(ctx context.Context, clusterMap *placement.Map, state suspension.State) {
+	for next, hasSuccessor := state.GetSuccessor(); hasSuccessor; next, hasSuccessor = state.GetSuccessor() {
+		step := &installation{Worker: w, clusterMap: clusterMap, quorum: &state}
+		if state.Phase == suspension.PhaseMerging {
+			step.requiredSites = state.Sites &^ state.AbsentSites
+		}
+		mark := suspension.MergeMark{Term: state.Term, MapVersion: clusterMap.Version}
+		step.isHeld = func(node placement.NodeID, status *suspension.Status) bool {
+			hasMerged := status.MapVersion <= clusterMap.Version &&
+				(status.Merged == mark || !step.requiredSites.Contains(clusterMap.GetSite(node.Group)))
+			return status.State == state && (!state.Phase.IsFirst() || status.Promise == state.Term) &&
+				(state.Phase != suspension.PhaseMerging || hasMerged)
+		}
+		if !step.installRegister(ctx, suspension.Register{Promise: state.Term, State: state}) {
+			return
+		}
+		state = next
+		w.learnRegister(suspension.Register{State: state})
+		if _, hasSuccessor := state.GetSuccessor(); !hasSuccessor {
+			request := &suspension.Request{Register: w.known, IsRequired: state.Phase == suspension.PhaseActive}
+			w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), request, func(Survey) bool { return true })
+		}
+	}
+}

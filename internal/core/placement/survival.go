@@ -1,0 +1,176 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+)
+
+// SurvivalGoal is the largest failure domain through whose outage a cluster keeps writing.
+type SurvivalGoal string
+
+const (
+	// GoalSite answers a read from any 8 shares, and writes without one site. It is the default.
+	GoalSite SurvivalGoal = "site"
+	// GoalRegion also writes without one region or any two sites, and confirms each read in a third site.
+	// It is not the default, because a cut-off region then refuses reads. See journal/region-failover.md.
+	GoalRegion SurvivalGoal = "region"
+)
+
+// Validate accepts the empty goal, which means [GoalSite]. The text of the error follows the key that holds g.
+func (g SurvivalGoal) Validate() error {
+	if g != "" && g != GoalSite && g != GoalRegion {
+		return fmt.Errorf("is %q, expected %q or %q", g, GoalSite, GoalRegion)
+	}
+	return nil
+}
+
+// GetSurvivalGoal returns the goal of m, which is never empty.
+func (m *Map) GetSurvivalGoal() SurvivalGoal {
+	if m.SurvivalGoal == "" {
+		return GoalSite
+	}
+	return m.SurvivalGoal
+}
+
+// SetSurvivalGoal changes the goal of a modifiable map.
+func (m *Map) SetSurvivalGoal(goal SurvivalGoal) error {
+	if err := goal.Validate(); err != nil {
+		return fmt.Errorf("survival goal %w", err)
+	}
+	if goal == GoalRegion {
+		if err := m.CheckRegionSurvival(); err != nil {
+			return fmt.Errorf("survival goal %q: %w", goal, err)
+		}
+		m.SurvivalGoal = GoalRegion
+	} else if m.SurvivalGoal != "" {
+		m.SurvivalGoal = GoalSite
+	}
+	m.FormatVersion = m.getFormatVersion()
+	return nil
+}
+
+// CheckRegionSurvival returns an error unless the sites outside each region are a majority, and can store a put.
+func (m *Map) CheckRegionSurvival() (violations error) {
+	var regions []string
+	siteCounts, totalCount, capacity := map[string]int{}, 0, 0
+	for index, site := range m.Sites {
+		if m.CountActiveGroups(index) == 0 {
+			continue
+		}
+		if !slices.Contains(regions, site.Region) {
+			regions = append(regions, site.Region)
+		}
+		totalCount++
+		if siteCounts[site.Region]++; siteCounts[site.Region] <= maxPrimariesPerRegion {
+			capacity++
+		}
+	}
+	for _, region := range regions {
+		siteCount := siteCounts[region]
+		if stripeCount := capacity - min(siteCount, maxPrimariesPerRegion); stripeCount < StripeCount {
+			violations = errors.Join(violations, fmt.Errorf(
+				"the sites outside region %q can store %d of the %d stripes of a put, at most %d in one region",
+				region, stripeCount, StripeCount, maxPrimariesPerRegion))
+		} else if 2*siteCount >= totalCount {
+			violations = errors.Join(violations, fmt.Errorf(
+				"region %q has %d of the %d sites, expected fewer than half", region, siteCount, totalCount))
+		}
+	}
+	if violations == nil && totalCount < StripeCount+SuspendedStripeCount {
+		return fmt.Errorf("%d sites have an active group, expected at least %d",
+			totalCount, StripeCount+SuspendedStripeCount)
+	}
+	return violations
+}
+
+// SuspendedStripeCount is the number of suspended primary groups with which the other two, the pair, are a quorum.
+const SuspendedStripeCount = 2
+
+// Invariant: the pair intersects each quorum of WriteGroupCount groups. A violation fails compilation.
+const _ = uint(WriteGroupCount - SuspendedStripeCount - 1)
+
+// GroupSet is a set of groups.
+type GroupSet [MaxGroupCount / 64]uint64
+
+// Contains reports whether group is in s.
+func (s *GroupSet) Contains(group GroupID) bool { return s[group/64]&(1<<(group%64)) != 0 }
+
+// AddGroup adds group to s.
+func (s *GroupSet) AddGroup(group GroupID) { s[group/64] |= 1 << (group % 64) }
+
+// SelectStripes returns the stripes whose element of primaries is in s.
+func (s *GroupSet) SelectStripes(primaries [StripeCount]GroupID) (stripes StripeSet) {
+	for stripe, group := range primaries {
+		if s.Contains(group) {
+			stripes |= 1 << stripe
+		}
+	}
+	return stripes
+}
+
+// StripeSet is a set of stripe indexes.
+type StripeSet uint8
+
+// Contains reports whether stripe is in s.
+func (s StripeSet) Contains(stripe int) bool { return s&(1<<stripe) != 0 }
+
+// Count returns the number of stripes in s.
+func (s StripeSet) Count() int { return bits.OnesCount8(uint8(s)) }
+
+// Count returns the number of sites in s.
+func (s SiteSet) Count() int { return bits.OnesCount64(uint64(s)) }
+
+// Term orders the suspension states of a cluster. Package suspension defines them.
+type Term uint64
+
+// Pair is the active suspension of two primary groups of a key. The zero value means that there is none.
+type Pair struct {
+	Term      Term
+	Suspended StripeSet
+}
+
+// activeSuspension is an estimate of a process, and no part of the cluster map. Votes count only if they confirm it.
+type activeSuspension struct {
+	term   Term
+	groups GroupSet
+}
+
+// WithSuspension returns a copy of m whose layouts have the pairs that the suspension of groups in term leaves.
+func (m *Map) WithSuspension(term Term, groups GroupSet) *Map {
+	derived := *m
+	derived.suspension = &activeSuspension{term: term, groups: groups}
+	return &derived
+}
+
+// GetPair returns the pair of a key range under the arguments of [Map.WithSuspension].
+func (m *Map) GetPair(index RangeIndex) Pair {
+	if m.suspension == nil {
+		return Pair{}
+	}
+	if stripes := m.suspension.groups.SelectStripes(m.Ranges[index]); stripes.Count() == SuspendedStripeCount {
+		return Pair{Term: m.suspension.term, Suspended: stripes}
+	}
+	return Pair{}
+}
+
+// isQuorum reports whether both groups of p have minMemberCount of voters.
+func (p Pair) isQuorum(voters VoterSet, minMemberCount int) bool {
+	for stripe, members := range voters {
+		if !p.Suspended.Contains(stripe) && members.Count() < minMemberCount {
+			return false
+		}
+	}
+	return true
+}
+
+// ListSiteNames returns the names of those of sites that m has.
+func (m *Map) ListSiteNames(sites SiteSet) (names []string) {
+	for index, site := range m.Sites {
+		if sites.Contains(index) {
+			names = append(names, site.Name)
+		}
+	}
+	return names
+}

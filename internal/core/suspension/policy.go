@@ -1,0 +1,54 @@
+package suspension
+
+import "github.com/wayward-custody/sharevault/internal/core/placement"
+
+// Observation is what a worker knows of the groups. It may be wrong, which costs availability only.
+type Observation struct {
+	// DownSites have a group of the topology without 8 caught-up members, and FailedSites have had one for some time.
+	DownSites, FailedSites placement.SiteSet
+	// AreAllGroupsUp covers the groups of the cluster map that are not removed.
+	AreAllGroupsUp bool
+	// IsRequired is true if some worker has recently needed a suspension.
+	IsRequired bool
+}
+
+// IsRequired reports whether some key range has two groups in the failed sites, and they can be suspended.
+func (s *State) IsRequired(clusterMap *placement.Map, observed *Observation) bool {
+	return s.IsArmed() && s.Topology.IsTolerable(observed.FailedSites) &&
+		s.Topology.CountMaxStripes(clusterMap, observed.FailedSites) >= placement.SuspendedStripeCount
+}
+
+// PlanTerm returns the first state of a term that should follow s, without its terms, if one should.
+// Any result is safe if s is the highest state of a quorum that has promised that term.
+func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (first State, isNeeded bool) {
+	if planned := PlanTopology(clusterMap); s.Sites == 0 && planned != s.Topology && observed.AreAllGroupsUp {
+		return State{Phase: PhaseArming, Topology: planned}, true
+	}
+	if !s.IsArmed() || s.Phase == PhaseArming || !s.Topology.IsTolerable(observed.DownSites) {
+		return State{}, false
+	}
+	first = State{Sites: s.Sites, TopologyTerm: s.TopologyTerm, Topology: s.Topology}
+	isRequired, isOpen := s.IsRequired(clusterMap, observed), s.Phase == PhaseOpening || s.Phase == PhaseActive
+	// Sites that fail within seconds of each other share a term.
+	if sites := s.Sites | observed.DownSites; isRequired && s.Topology.IsTolerable(sites) {
+		first.Phase, first.Sites = PhaseOpening, sites
+		return first, !isOpen || observed.FailedSites&^s.Sites != 0
+	}
+	first.Phase, first.AbsentSites = PhaseClosing, s.Sites&observed.DownSites
+	switch {
+	case s.Sites == 0, s.Topology.CountMaxStripes(clusterMap, first.AbsentSites) >= placement.SuspendedStripeCount:
+		return State{}, false
+	case isOpen:
+		// A suspension that is in the way of a required one closes at once.
+		return first, !observed.IsRequired || isRequired && first.AbsentSites != s.Sites
+	default:
+		return first, s.Sites&observed.FailedSites&^s.AbsentSites != 0
+	}
+}
+
+// SetTerm completes a result of [State.PlanTerm].
+func (s *State) SetTerm(term placement.Term) {
+	if s.Term = term; s.Phase == PhaseArming && s.Topology != (Topology{}) {
+		s.TopologyTerm = term
+	}
+}

@@ -1,0 +1,231 @@
+// Package suspension defines the states by which a cluster keeps writing without a region or two sites, and the
+// evidence that a read needs under them. It performs no I/O.
+//
+// While two primary groups of a key are suspended, the other two, the pair, are its write quorum. A [State] is
+// installed once 8 members of each group hold it at one instant, except in a tolerable set of sites. Any 3 sites
+// of 2 regions are no such set, so they include one that holds each installed state.
+//
+// docs/failover.md specifies the protocol. model/suspension.pml and model/suspension_order.pml check it.
+package suspension
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+)
+
+// Phase orders the states of one term. A phase follows the installation of the previous one.
+type Phase uint8
+
+// A term runs through one of these sequences: arming and closed; opening and active; or closing, merging and closed.
+const (
+	// PhaseArming changes the topology, and is installed only on all groups.
+	PhaseArming Phase = iota
+	// PhaseOpening fences the readers of the suspended groups. No vote of a pair counts.
+	PhaseOpening
+	// PhaseActive makes each pair the only quorum of its keys.
+	PhaseActive
+	// PhaseClosing ends the quorums of the pairs. No vote of a pair counts.
+	PhaseClosing
+	// PhaseMerging restores the quorums of 3 groups, while the suspended groups merge the records of the pairs.
+	PhaseMerging
+	// PhaseClosed suspends no group.
+	PhaseClosed
+	phaseCount
+)
+
+func (p Phase) String() string {
+	return [phaseCount]string{"arming", "opening", "active", "closing", "merging", "closed"}[p]
+}
+
+// IsFirst reports whether p starts its term.
+func (p Phase) IsFirst() bool { return p == PhaseArming || p.IsFenced() }
+
+// IsFenced reports whether the keys with a pair have no write quorum in p.
+func (p Phase) IsFenced() bool { return p == PhaseOpening || p == PhaseClosing }
+
+// State is comparable. Its zero value is that of a cluster that has never had the goal [placement.GoalRegion].
+type State struct {
+	Term  placement.Term
+	Phase Phase
+	// Sites holds the sites whose groups in Topology are suspended.
+	Sites placement.SiteSet
+	// AbsentSites, in [PhaseClosing] and [PhaseMerging], holds those of Sites that need not merge. No key range has
+	// two groups in them, so 3 groups hold each write without them.
+	AbsentSites placement.SiteSet
+	// TopologyTerm is the term that set Topology. Both are zero if no suspension can open.
+	TopologyTerm placement.Term
+	Topology     Topology
+}
+
+// Code implements [codec.Message].
+func (s *State) Code(c *codec.Codec) {
+	if codec.Uint(c, &s.Term); s.Term == 0 {
+		return
+	}
+	codec.Index(c, &s.Phase, phaseCount)
+	codec.Uint(c, &s.Sites)
+	codec.Uint(c, &s.AbsentSites)
+	codec.Uint(c, &s.TopologyTerm)
+	s.Topology.Code(c)
+}
+
+// IsAbove reports whether s supersedes other.
+func (s *State) IsAbove(other *State) bool {
+	// Two workers choose equal terms with negligible probability. Their nodes still converge.
+	return cmp.Or(cmp.Compare(s.Term, other.Term), cmp.Compare(s.Phase, other.Phase),
+		cmp.Compare(s.Sites, other.Sites), cmp.Compare(s.AbsentSites, other.AbsentSites)) > 0
+}
+
+// IsArmed reports whether reads need a confirmation.
+func (s *State) IsArmed() bool { return s.TopologyTerm != 0 }
+
+// GetSuccessor returns the state that follows the installation of s in its term, if there is one.
+func (s *State) GetSuccessor() (next State, hasSuccessor bool) {
+	switch next = *s; {
+	case s.Term == 0, s.Phase == PhaseActive, s.Phase == PhaseClosed:
+		return next, false
+	case s.Phase.IsFenced():
+		next.Phase++
+	default:
+		next.Phase, next.Sites, next.AbsentSites = PhaseClosed, 0, 0
+	}
+	return next, true
+}
+
+// IsSuspended reports whether group may lack acknowledged writes of a pair.
+func (s *State) IsSuspended(clusterMap *placement.Map, group placement.GroupID) bool {
+	return s.Topology.Groups.Contains(group) && s.Sites.Contains(clusterMap.GetSite(group))
+}
+
+// GetSuspendedStripes returns the stripes whose element of primaries is suspended.
+func (s *State) GetSuspendedStripes(
+	clusterMap *placement.Map, primaries [placement.StripeCount]placement.GroupID,
+) (stripes placement.StripeSet) {
+	for stripe, group := range primaries {
+		if s.IsSuspended(clusterMap, group) {
+			stripes |= 1 << stripe
+		}
+	}
+	return stripes
+}
+
+// ApplyToMap returns clusterMap with the pairs of s.
+func (s *State) ApplyToMap(clusterMap *placement.Map) *placement.Map {
+	if s.Phase != PhaseActive {
+		return clusterMap
+	}
+	return clusterMap.WithSuspension(s.Term, s.Topology.SelectGroups(clusterMap, s.Sites))
+}
+
+// Topology holds the groups that install states, and the regions of their sites. It does not follow the cluster
+// map by itself, so that processes with different maps agree on the quorums.
+type Topology struct {
+	Groups placement.GroupSet
+	// Regions numbers the region of each site from 1. It is 0 for a site without an element of Groups.
+	Regions [placement.MaxSiteCount]uint8
+}
+
+// Code implements [codec.Message].
+func (t *Topology) Code(c *codec.Codec) {
+	for index := range t.Groups {
+		codec.Uint(c, &t.Groups[index])
+	}
+	c.Array(t.Regions[:])
+}
+
+// PlanTopology returns the topology for the goal and the groups of clusterMap, or zero if it needs none.
+func PlanTopology(clusterMap *placement.Map) (topology Topology) {
+	if clusterMap.SurvivalGoal != placement.GoalRegion {
+		return Topology{}
+	}
+	var regions []string
+	for group := range placement.GroupID(len(clusterMap.Groups)) {
+		if clusterMap.IsRemoved(group) {
+			continue
+		}
+		region := clusterMap.GetRegion(group)
+		if !slices.Contains(regions, region) {
+			regions = append(regions, region)
+		}
+		topology.Groups.AddGroup(group)
+		topology.Regions[clusterMap.GetSite(group)] = uint8(1 + slices.Index(regions, region))
+	}
+	if topology.GetSites().Count() <= 2*placement.SuspendedStripeCount {
+		return Topology{} // Two sites would be no minority.
+	}
+	return topology
+}
+
+// GetSites returns the sites of t.
+func (t *Topology) GetSites() (sites placement.SiteSet) {
+	for site, region := range t.Regions {
+		if region != 0 {
+			sites = sites.Add(site)
+		}
+	}
+	return sites
+}
+
+// GetRegionSites returns the sites of t in the region of site.
+func (t *Topology) GetRegionSites(site int) (sites placement.SiteSet) {
+	for other, region := range t.Regions {
+		if region != 0 && region == t.Regions[site] {
+			sites = sites.Add(other)
+		}
+	}
+	return sites
+}
+
+// IsTolerable reports whether sites are a minority of those of t, and are at most two or in one region. Such a
+// set may be suspended, and may miss a state. Two of them never cover all sites, so installations intersect.
+func (t *Topology) IsTolerable(sites placement.SiteSet) bool {
+	allSites := t.GetSites()
+	if sites &= allSites; 2*sites.Count() >= allSites.Count() {
+		return false
+	}
+	for site := range t.Regions {
+		if sites.Contains(site) {
+			return sites.Count() <= placement.SuspendedStripeCount || sites&^t.GetRegionSites(site) == 0
+		}
+	}
+	return true
+}
+
+// IsInMap reports whether clusterMap has each group of t.
+func (t *Topology) IsInMap(clusterMap *placement.Map) bool {
+	return t.SelectGroups(clusterMap, t.GetSites()) == t.Groups
+}
+
+// SelectGroups returns the groups of t that clusterMap has in sites.
+func (t *Topology) SelectGroups(clusterMap *placement.Map, sites placement.SiteSet) (groups placement.GroupSet) {
+	for group := range placement.GroupID(len(clusterMap.Groups)) {
+		if t.Groups.Contains(group) && sites.Contains(clusterMap.GetSite(group)) {
+			groups.AddGroup(group)
+		}
+	}
+	return groups
+}
+
+// SelectSites returns the sites in which some group of t satisfies isSelected.
+func (t *Topology) SelectSites(
+	clusterMap *placement.Map, isSelected func(placement.GroupID) bool,
+) (sites placement.SiteSet) {
+	for group := range placement.GroupID(len(clusterMap.Groups)) {
+		if t.Groups.Contains(group) && isSelected(group) {
+			sites = sites.Add(clusterMap.GetSite(group))
+		}
+	}
+	return sites
+}
+
+// CountMaxStripes returns the most primary groups of one key range that t has in sites.
+func (t *Topology) CountMaxStripes(clusterMap *placement.Map, sites placement.SiteSet) (maxCount int) {
+	groups := t.SelectGroups(clusterMap, sites)
+	for _, primaries := range clusterMap.Ranges {
+		maxCount = max(maxCount, groups.SelectStripes(primaries).Count())
+	}
+	return maxCount
+}
