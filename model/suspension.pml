@@ -10,13 +10,15 @@
  * before it began; a group that has recovered from a rollback holds each counted value that it had voted for.
  *
  * configuration: -DWITH_READER -DSECOND_SITES=12
- * configuration: -DWITH_ROLLBACK -DLAST_STATE=5
+ * configuration: -DWITH_READER -DSECOND_SITES=6
+ * configuration: -DWITH_ROLLBACK
  * configuration: -DWITH_SECOND_BALLOT -DFIRST_STATE=2 -DSECOND_SITES=12
  * configuration: -DWITH_SECOND_BALLOT -DFIRST_STATE=2 -DSECOND_SITES=6
  * seeded-bug: NO_CONFIRMATION -DWITH_READER two groups answer a read alone
  * seeded-bug: EARLY_CONFIRMATION -DWITH_READER a read uses a confirmation from before its start
  * seeded-bug: BOOLEAN_CONFIRMATION -DWITH_READER a read checks only that the third site knows no suspension
  * seeded-bug: PARTIAL_INSTALL -DWITH_READER two sites install a state
+ * seeded-bug: FORGET_ABSENT -DWITH_READER a site that has not merged is suspended no more
  * seeded-bug: UNFENCED_DONOR -DWITH_READER a returning group merges a donor that still votes in the pair
  * seeded-bug: NO_RETURN_MERGE -DWITH_SECOND_BALLOT -DFIRST_STATE=2 a suspension closes without the merge
  * seeded-bug: KEEP_VOTES -DWITH_SECOND_BALLOT -DFIRST_STATE=2 a vote from before a suspension counts after the merge
@@ -39,15 +41,20 @@
 #else
 #define BALLOT_COUNT 1
 #endif
-#ifdef PARTIAL_INSTALL
-#define INSTALL_COUNT 2
+#ifdef NO_RETURN_MERGE
+#define MAY_CLOSE true
 #else
-#define INSTALL_COUNT 3
+#define MAY_CLOSE (returned != 0)
+#endif
+#ifdef FORGET_ABSENT
+#define STILL_SUSPENDED 0
+#else
+#define STILL_SUSPENDED absent
 #endif
 #define CONTAINS(set, site) (((set) >> (site)) & 1)
 #define COUNT(set) (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define SUSPENDED(state) ((state) >= 6 -> SECOND_SITES : ((state) >= 1 && (state) <= 4 -> 3 : 0))
+#define SUSPENDED(state) ((state) >= 6 -> SECOND_SITES : ((state) == 5 -> STILL_SUSPENDED : ((state) >= 1 -> 3 : 0)))
 #define TERM(state) ((state) >= 6 -> 3 : ((state) >= 3 -> 2 : (state) >= 1))
 #define IS_ACTIVE(state) ((state) == 2 || (state) == 7)
 #ifdef NO_CLOSING_FENCE
@@ -58,18 +65,10 @@
 /* A layout is 0 for quorums of three groups, or the active state whose pair is the quorum. */
 #define VOTES_IN(site, layout) (!IS_FENCED(states[site]) && (IS_ACTIVE(states[site]) -> states[site] : 0) == (layout))
 #define IS_QUORUM(votes, layout) ((layout) == 0 -> COUNT(votes) >= 3 : ((votes) | SUSPENDED(layout)) == 15)
-#define HAS_STATE(site) (states[site] == ordered)
-#ifdef WITH_SECOND_BALLOT
-#define IS_INSTALLED true /* Only reads and recoveries depend on the installation. */
-#define LAST_SITE 3
-#else
-#define IS_INSTALLED (HAS_STATE(0) + HAS_STATE(1) + HAS_STATE(2) + HAS_STATE(3) + HAS_STATE(4) >= INSTALL_COUNT)
-#define LAST_SITE 4
-#endif
 
 byte states[5], promised[4], accepted[4], values[3];
 /* These are sets of sites. A voter's accepted proposal is its own vote. */
-byte voters, returned, counted_voters;
+byte voters, returned, absent, counted_voters;
 byte ordered = FIRST_STATE, counted, site;
 bool is_pair_merged, has_restarted;
 
@@ -77,6 +76,11 @@ inline merge_record(receiver, donor) {
 	if :: accepted[donor] > accepted[receiver] -> voters = voters & ~(1 << receiver) :: else fi;
 	accepted[receiver] = MAX(accepted[receiver], accepted[donor]);
 	promised[receiver] = MAX(promised[receiver], promised[donor])
+}
+
+/* A site receives the latest state at its installation, or just before it acts. */
+inline may_learn_state(learner) {
+	if :: states[learner] = ordered :: skip fi
 }
 
 inline count_ballot(number) {
@@ -95,22 +99,27 @@ inline select_layout() {
 active [BALLOT_COUNT] proctype run_ballot() {
 	byte ballot = _pid + 1, layout, votes, highest;
 #ifdef WITH_SECOND_BALLOT
-	atomic { select_layout() };
-	do
-	:: atomic { !IS_QUORUM(votes, layout) -> select(site : 0 .. 3);
-		if
-		:: VOTES_IN(site, layout) && !CONTAINS(SUSPENDED(layout), site) && promised[site] <= ballot ->
-			promised[site] = ballot; highest = MAX(highest, accepted[site]); votes = votes | 1 << site
-		:: else
-		fi; site = 0 }
-	:: atomic { IS_QUORUM(votes, layout) -> values[ballot] = values[highest] | ballot; votes = 0; highest = 0;
-		if :: ballot == 2 -> count_ballot(0) :: else fi; break }
-	od;
+	atomic {
+		select_layout();
+		if :: layout == 0 -> select(site : 0 .. 3); votes = 15 & ~(1 << site) :: else -> votes = 15 & ~SUSPENDED(layout) fi;
+		for (site : 0 .. 3) {
+			if
+			:: CONTAINS(votes, site) -> may_learn_state(site);
+				if
+				:: VOTES_IN(site, layout) && promised[site] <= ballot ->
+					promised[site] = ballot; highest = MAX(highest, accepted[site])
+				:: else -> site = 0; votes = 0; layout = 0; highest = 0; goto finished
+				fi
+			:: else
+			fi
+		};
+		values[ballot] = values[highest] | ballot; site = 0; votes = 0; highest = 0; count_ballot(0)
+	};
 #else
 	atomic { values[1] = 1; select_layout() };
 #endif
 	do
-	:: atomic { !IS_QUORUM(votes, layout) -> select(site : 0 .. 3);
+	:: atomic { !IS_QUORUM(votes, layout) -> select(site : 0 .. 3); may_learn_state(site);
 		if
 		:: promised[site] <= ballot ->
 			promised[site] = ballot; accepted[site] = ballot; voters = voters | 1 << site;
@@ -121,27 +130,35 @@ active [BALLOT_COUNT] proctype run_ballot() {
 	:: atomic { has_restarted && counted_voters == 16 -> votes = votes & 11; counted_voters = 0 }
 	:: atomic { IS_QUORUM(votes, layout) && counted_voters != 16 ->
 		count_ballot(ballot); counted_voters = (BALLOT_COUNT == 1 -> votes : 0); votes = 0; layout = 0; break }
-	od
+	od;
+finished:
+	skip
 }
 
 active proctype run_suspensions() {
-	byte donor;
+	byte donor, missing;
 	d_step { for (donor : 2 .. 4) { states[donor] = FIRST_STATE }; donor = 0 };
 	do
-	:: atomic { select(site : 0 .. LAST_SITE); states[site] = ordered; site = 0 }
-#ifdef NO_RETURN_MERGE
-	:: d_step { ordered < LAST_STATE && IS_INSTALLED -> ordered++ }
+	/* One site may stay suspended. The next suspension then includes it. */
+	:: atomic { ordered < LAST_STATE && (ordered != 4 || MAY_CLOSE) && (ordered != 5 || (absent & ~SECOND_SITES) == 0) ->
+#ifdef WITH_SECOND_BALLOT
+		/* Only reads and recoveries depend on the installation, and a fenced site takes no step. */
+		ordered = ordered + (ordered == 4 -> 1 : 2);
 #else
-	:: d_step { ordered < LAST_STATE && IS_INSTALLED && (ordered != 4 || returned == 3) -> ordered++; returned = 0 }
+		select(site : 0 .. 3); select(donor : 1 .. 4); missing = 1 << site | 1 << donor;
+#ifdef PARTIAL_INSTALL
+		missing = missing | 16;
 #endif
-	/* One site may stay absent, because the three others then hold each write of the pair. */
-	:: atomic { ordered == 4 && returned == 0 -> select(returned : 1 .. 2) }
-	:: atomic { ordered == 4 -> select(site : 0 .. 1); select(donor : 2 .. 3);
+		for (site : 0 .. 4) { states[site] = (CONTAINS(missing, site) -> states[site] : ordered) };
+		ordered++;
+#endif
+		absent = (ordered == 5 && returned != 0 -> 3 & ~returned : absent); returned = 0; site = 0; donor = 0; missing = 0 }
+	:: atomic { ordered == 4 -> select(site : 0 .. 1); select(donor : 2 .. 3); states[site] = 4; may_learn_state(donor);
 		if
 #ifdef UNFENCED_DONOR
-		:: states[site] == 4 ->
+		:: true ->
 #else
-		:: states[site] == 4 && states[donor] >= 3 ->
+		:: states[donor] >= 3 ->
 #endif
 			merge_record(site, donor); returned = returned | 1 << site;
 #ifndef KEEP_VOTES
@@ -151,11 +168,11 @@ active proctype run_suspensions() {
 		fi; site = 0; donor = 0 }
 #ifdef WITH_SECOND_BALLOT
 	/* A reader takes the votes of the second pair for an unfinished first ballot. */
-	:: d_step { ordered == 7 && IS_QUORUM(voters & ((accepted[0] == 1 && states[0] == 7) | (accepted[1] == 1 && states[1] == 7) << 1 |
-		(accepted[2] == 1 && states[2] == 7) << 2 | (accepted[3] == 1 && states[3] == 7) << 3), 7) -> count_ballot(1) }
+	:: d_step { ordered == 7 && IS_QUORUM(voters & ((accepted[0] == 1) | (accepted[1] == 1) << 1 |
+		(accepted[2] == 1) << 2 | (accepted[3] == 1) << 3), 7) -> count_ballot(1) }
 #endif
 #ifdef WITH_ROLLBACK
-	:: d_step { states[2] == 2 && states[3] == 2 -> merge_record(3, 2); is_pair_merged = true }
+	:: d_step { ordered == 2 -> states[2] = 2; states[3] = 2; merge_record(3, 2); is_pair_merged = true }
 #endif
 	od
 }
@@ -174,8 +191,10 @@ active proctype run_read() {
 	/* Sites 0 and 1, and 2 and 3, are symmetric. */
 	atomic { counted != 0 -> if :: first = 0; second = 1 :: first = 1; second = 2 :: first = 2; second = 3 fi };
 	do
-	:: d_step { !(replies & 1) -> replies = replies | 1; first_state = states[first]; has_write = has_write || accepted[first] }
-	:: d_step { !(replies & 2) -> replies = replies | 2; second_state = states[second]; has_write = has_write || accepted[second] }
+	:: atomic { !(replies & 1) -> may_learn_state(first); replies = replies | 1; first_state = states[first];
+		has_write = has_write || accepted[first] }
+	:: atomic { !(replies & 2) -> may_learn_state(second); replies = replies | 2; second_state = states[second];
+		has_write = has_write || accepted[second] }
 	:: atomic { !(replies & 4) -> select(site : 0 .. 4);
 		if :: site != first && site != second -> replies = replies | 4; third_state = states[site] :: else fi; site = 0 }
 	:: d_step { has_write -> replies = 0; first = 0; second = 0; first_state = 0; second_state = 0; third_state = 0 }; break

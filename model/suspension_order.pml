@@ -50,7 +50,8 @@ inline run_passes(stores_state) {
 		fi; site = 0 }
 	:: IS_QUORUM(second_pass) -> break
 #endif
-	od
+	od;
+	skip
 }
 
 active [2] proctype run_worker() {

@@ -42,6 +42,10 @@ func (g *gatewayTasks) runTasks(ctx context.Context, opened *coordinator.Coordin
 	}
 	assigned := assignment.Start(ctx, opened)
 	var tasks errgroup.Group
+	tasks.Go(func() error {
+		opened.RunFailoverWorker(ctx, logger)
+		return nil
+	})
 	tasks.Go(func() error { return runRefreshTasks(ctx, opened, assigned, g.renewal, logger) })
 	tasks.Go(func() error { return rebuild.RunWorker(ctx, opened, assigned, g.rebuild, logger) })
 	return tasks.Wait()

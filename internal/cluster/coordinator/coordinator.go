@@ -70,6 +70,7 @@ type Coordinator struct {
 	readTimes, voteTimes  *replytime.Tracker
 	readBudget            register.ReadBudget
 	births                birthReports
+	suspension            suspensionHint
 }
 
 // nodeHint records recent refusals. Times are relative to Coordinator.startedAt.
@@ -112,7 +113,7 @@ func NewWithOptions(options Options) *Coordinator {
 		readTimes: replytime.NewTracker(readMargin), voteTimes: replytime.NewTracker(voteMargin),
 		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
 	}
-	c.delegate = newDelegate(c)
+	c.delegate, c.suspension.surveySlot = newDelegate(c), timing.NewSemaphore(1)
 	return c
 }
 
@@ -158,7 +159,7 @@ func (c *Coordinator) runReader(
 		reader := register.NewReader(execution, execution.useMap(path), path, isContended)
 		reader.IncludesSoftDeleted = includesSoftDeleted
 		reader.SetSelection(selection)
-		// A read ends unanswered before ctx only if its key range has moved.
+		// A read ends unanswered before ctx only if its key range has moved, or has another pair.
 		if execution.runOperation(ctx, reader); reader.GetResult().IsAnswered || ctx.Err() != nil {
 			return reader.GetResult()
 		}
@@ -171,12 +172,14 @@ func (c *Coordinator) GetReadCounts() register.ReadCounts { return c.readBudget.
 // Write runs the [register.Writer] that newWriter returns for path, until it finishes or ctx ends.
 func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(register.Environment, *placement.Map) *register.Writer) register.WriterResult {
 	c.follower.AwaitFirstPull(ctx)
+	c.prepareBallot(ctx, path)
 	execution := c.newExecution(false)
 	writer := newWriter(execution, execution.useMap(path))
 	execution.applyCallerCheck(ctx, writer)
 	execution.runOperation(ctx, writer)
 	result := writer.GetResult()
-	result.HasMapChanged = result.Status == register.StatusUnavailable && execution.awaitMapChange(ctx)
+	result.HasMapChanged = result.Status == register.StatusUnavailable &&
+		(execution.awaitPairChange(ctx) || execution.awaitMapChange(ctx))
 	result.HasAvoidedNode = result.HasAvoidedNode || execution.hasAvoidedNode
 	return result
 }

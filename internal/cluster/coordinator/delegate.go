@@ -132,6 +132,7 @@ func (d *pathDelegate) RunBallot(
 	d.coordinator.follower.AwaitFirstPull(d.ctx)
 	ctx, cancel := d.coordinator.runtime.WithTimeout(d.ctx, timeout)
 	defer cancel()
+	d.coordinator.prepareBallot(ctx, d.path)
 	execution := d.coordinator.newExecution(false)
 	proposer := register.NewDelegateProposer(execution, execution.useMap(d.path), d.path, ticket, floor, source)
 	execution.runOperation(ctx, proposer)

@@ -13,6 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/quantile"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/replytime"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 )
 
@@ -181,6 +182,8 @@ func (e *execution) selectTracker(call register.Call) *replytime.Tracker {
 	switch call := call.(type) {
 	case *register.SubmitRequest, *register.ItemCheckRequest:
 		return nil
+	case *suspension.ConfirmRequest:
+		return e.coordinator.readTimes
 	case *register.ReadRequest:
 		if call.DependsOnOtherNodes() {
 			return nil

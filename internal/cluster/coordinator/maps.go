@@ -77,6 +77,9 @@ type mapUse struct {
 	clusterMap   *placement.Map
 	path         string
 	rangeVersion uint64
+	pair         placement.Pair
+	// hasOtherPair is true once a voter has answered with another one.
+	hasOtherPair atomic.Bool
 	// otherVersionNode is a node that answered with another range version or a later map, or nil.
 	otherVersionNode atomic.Pointer[placement.NodeID]
 	hasReply         atomic.Bool
@@ -108,6 +111,9 @@ func getRole(reply codec.Message) (role register.Role, hasRole bool) {
 func (e *execution) observeRole(node placement.NodeID, reply codec.Message) {
 	e.hasReply.Store(true)
 	role, hasRole := getRole(reply)
+	if hasRole {
+		e.observeReport(&role.Suspension)
+	}
 	if !hasRole || e.coordinator.exchangeMap == nil ||
 		role.RangeVersion == e.rangeVersion && role.MapVersion <= e.clusterMap.Version {
 		return
@@ -129,6 +135,9 @@ func (e *execution) observeRole(node placement.NodeID, reply codec.Message) {
 // checkSlowOperation looks for a later map, and ends a read whose map is superseded. It needs no reply.
 func (e *execution) checkSlowOperation() {
 	c := e.coordinator
+	if e.isRead && e.hasOtherPair.Load() && e.hasPairChanged() {
+		e.stepOperation(e.operation.Abort)
+	}
 	if c.exchanger == nil || e.clusterMap == nil || c.runtime.GetTimeSince(e.startedAt) < mapSearchDelay {
 		return
 	}
@@ -142,9 +151,12 @@ func (e *execution) checkSlowOperation() {
 
 // useMap selects the latest map for the operation on path.
 func (e *execution) useMap(path string) *placement.Map {
-	clusterMap := e.coordinator.clusterMap.Get()
+	clusterMap := e.coordinator.getMapWithPairs()
 	if e.clusterMap, e.path = clusterMap, path; clusterMap.JoinVersions != nil {
 		e.rangeVersion = e.getRangeVersion(clusterMap)
+	}
+	if clusterMap != e.coordinator.clusterMap.Get() {
+		e.pair = e.getPair(clusterMap)
 	}
 	return clusterMap
 }

@@ -41,8 +41,12 @@ func (i *installation) runPass(ctx context.Context, isCounted nodeFilter) (surve
 		if i.quorum.Phase == suspension.PhaseArming {
 			return !hasPresentGroup(i.clusterMap, isMissing)
 		}
-		missing := i.quorum.Topology.SelectSites(i.clusterMap, isMissing)
-		return missing&i.requiredSites == 0 && i.quorum.Topology.IsTolerable(missing)
+		topology := &i.quorum.Topology
+		required := topology.SelectGroups(i.clusterMap, i.requiredSites)
+		return topology.IsTolerable(topology.SelectSites(i.clusterMap, isMissing)) &&
+			!hasPresentGroup(i.clusterMap, func(group placement.GroupID) bool {
+				return required.Contains(group) && isMissing(group)
+			})
 	}
 	survey = i.SurveyNodes(ctx, i.clusterMap, i.clusterMap.AllNodes(), &i.request, isQuorum)
 	i.learnRegister(survey.GetWitnessed())

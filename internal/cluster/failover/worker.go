@@ -112,6 +112,9 @@ func (w *Worker) observeGroups(clusterMap *placement.Map, survey Survey) {
 	}
 	isRequired := func(_ placement.NodeID, status *suspension.Status) bool { return status.IsRequired }
 	observed := suspension.Observation{DownSites: w.known.State.Topology.SelectSites(clusterMap, isDown)}
+	observed.AbsentSites = w.known.State.Topology.SelectSites(clusterMap, func(group placement.GroupID) bool {
+		return isDown(group) && !clusterMap.IsRemoved(group)
+	})
 	observed.AreAllGroupsUp = !hasPresentGroup(clusterMap, isDown)
 	observed.IsRequired = hasPresentGroup(clusterMap, func(group placement.GroupID) bool {
 		return survey.countMembers(group, isRequired) >= register.WitnessCount

@@ -43,11 +43,15 @@ func (r *Record) endResolvedAbstention() {
 // block the ballot that ends their abstention.
 func (r *round) hasInformedQuorum(voters placement.VoterSet) bool {
 	var informed placement.VoterSet
+	hasCurrentGroup := r.abstainers == placement.VoterSet{}
 	for stripe, members := range voters {
 		// Catch-up may not restore the promises of a smaller group.
 		if members.Count() >= placement.MinActiveMemberCount {
 			informed[stripe] = members &^ r.abstainers[stripe]
 		}
+		// Suspended groups alone may lack the proposals of their pair.
+		hasCurrentGroup = hasCurrentGroup ||
+			!r.suspended.Contains(stripe) && informed[stripe].Count() >= placement.AcceptMemberCount
 	}
-	return informed.IsStrictReadQuorum()
+	return hasCurrentGroup && informed.IsStrictReadQuorum()
 }

@@ -69,6 +69,8 @@ type ReadEnvironment interface {
 	Environment
 	// GetReadBudget returns the budget that the reads of the process share.
 	GetReadBudget() *ReadBudget
+	// ListConfirmers returns at most one available group of each site, fastest first. The caller must not modify it.
+	ListConfirmers() []Confirmer
 	// FillRandom overwrites buffer with cryptographically secure random bytes.
 	FillRandom(buffer []byte)
 }
@@ -101,7 +103,9 @@ func getAvailableMembers(environment Environment, group placement.GroupID) place
 func getAvailableVoters(environment Environment, layout *placement.Layout) placement.VoterSet {
 	var voters placement.VoterSet
 	for stripe, group := range layout.Primaries {
-		voters[stripe] = getAvailableMembers(environment, group)
+		if !layout.Pair.Suspended.Contains(stripe) {
+			voters[stripe] = getAvailableMembers(environment, group)
+		}
 	}
 	return voters
 }

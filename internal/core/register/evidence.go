@@ -7,14 +7,18 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 // evidence decides, from replies received after a read began, which values the
 // read may return.
 type evidence struct {
-	layout    *placement.Layout
-	selection ReadSelection
-	answered  placement.VoterSet
+	selection  ReadSelection
+	clusterMap *placement.Map
+	layout     *placement.Layout
+	answered   placement.VoterSet
+	// terms holds the report that came with each of floors, and those of other nodes.
+	terms suspension.Evidence
 	// floors holds the lowest [ReadReply.GetReadFloor] of each voter.
 	floors [placement.StripeCount][placement.GroupSize]Ballot
 	// candidates holds the reported proposals, highest ballot first.
@@ -91,12 +95,14 @@ func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *
 	if reply.Accepted != nil {
 		accepted := e.addCandidate(reply.Accepted.Ballot, &reply.Accepted.State.Value, &reply.Accepted.State.History)
 		accepted.acceptors[stripe] = accepted.acceptors[stripe].Add(node.Member)
-		e.addVote(accepted, node, &reply.Voter)
+		if reply.Role.CanVoteIn(e.layout) {
+			e.addVote(accepted, node, &reply.Voter)
+		}
 		if request.NeedsState {
 			accepted.addWriteBack(&AcceptRequest{Path: request.Path, Proposal: *reply.Accepted, Certificate: reply.Certificate, Origin: reply.Origin})
 		}
 	}
-	isFirst := !e.answered[stripe].Contains(node.Member)
+	isFirst := e.terms.SetReport(e.clusterMap, node, reply.Role.Suspension) || !e.answered[stripe].Contains(node.Member)
 	e.answered[stripe] = e.answered[stripe].Add(node.Member)
 	if floor := &e.floors[stripe][node.Member]; isFirst || floor.IsAbove(reply.GetReadFloor()) {
 		*floor = reply.GetReadFloor()
@@ -154,11 +160,12 @@ func (e *evidence) isReturnable(c *candidate) bool {
 // hasReadQuorum reports whether a read quorum permits the value of c.
 //
 // A quorum that is not strict may meet a write quorum only in the liars of several groups. It therefore
-// counts only if the other nodes do not answer, and never against a higher replicated proposal.
+// counts only if the other nodes do not answer, and never against a higher replicated proposal. It may
+// miss a pair, so it does not count once suspensions are armed.
 func (e *evidence) hasReadQuorum(c *candidate) bool {
 	voters := e.getVotersAtOrBelow(c.ballot)
 	isHigher := func(other *candidate) bool { return other.isReplicated && other.ballot.IsAbove(c.ballot) }
-	return voters.IsStrictReadQuorum() ||
+	return e.terms.PermitsRead(e.layout.Primaries, voters) || !e.terms.IsArmed() &&
 		e.hasStrictQuorumTimedOut && e.layout.IsReadQuorum(voters) && !slices.ContainsFunc(e.candidates, isHigher)
 }
 

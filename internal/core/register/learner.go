@@ -74,7 +74,7 @@ func (l *Learner) AddReport(stripe int, member placement.MemberIndex, report *Vo
 	}
 	if c := l.candidates[index]; report.IsCommitted {
 		c.committers[stripe] = c.committers[stripe].Add(member)
-	} else if report.Role.IsVoterOf(&l.Layout) {
+	} else if report.Role.CanVoteIn(&l.Layout) {
 		c.votes.addVote(stripe, member, &report.Voter)
 	}
 }

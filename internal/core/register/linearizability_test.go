@@ -58,6 +58,8 @@ func (c *scriptedCluster) GetElapsedTime() time.Duration         { return c.now 
 func (c *scriptedCluster) SetTimer(time.Duration)                {}
 func (c *scriptedCluster) Send(node placement.NodeID, call Call) { c.Notify(node, call) }
 
+func (*scriptedCluster) ListConfirmers() []Confirmer { return nil }
+
 func (c *scriptedCluster) GetReadBudget() *ReadBudget { return &c.budget }
 func (c *scriptedCluster) FillRandom(buffer []byte)   { buffer[0] = 1 }
 

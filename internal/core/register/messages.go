@@ -9,6 +9,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 // Call is a request that has a reply.
@@ -47,6 +48,7 @@ type Role struct {
 	IsJoining bool
 	// IsAbstaining is true in the reply to a read if the node's record [Record.IsAbstaining].
 	IsAbstaining bool
+	Suspension   suspension.Report
 }
 
 // IsVoterOf reports whether a reply from a primary group of layout counts toward a quorum.
@@ -54,11 +56,20 @@ func (r Role) IsVoterOf(layout *placement.Layout) bool {
 	return r.RangeVersion == layout.RangeVersion && !r.IsJoining && !r.IsAbstaining
 }
 
+// CanVoteIn reports whether a vote from a primary group of layout counts toward a write or promise quorum.
+func (r Role) CanVoteIn(layout *placement.Layout) bool {
+	return r.IsVoterOf(layout) && r.Suspension.CanVoteIn(layout)
+}
+
 // Code implements [codec.Message].
 func (r *Role) Code(c *codec.Codec) {
 	codec.Uint(c, &r.MapVersion)
 	codec.Uint(c, &r.RangeVersion)
-	c.Flags(&r.IsJoining, &r.IsAbstaining)
+	isArmed := r.Suspension.IsArmed()
+	if c.Flags(&r.IsJoining, &r.IsAbstaining, &isArmed); isArmed {
+		r.Suspension.Code(c)
+		c.Require(r.Suspension.IsArmed())
+	}
 }
 
 // Vote is the reply to a store, prepare or accept.

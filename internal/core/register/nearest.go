@@ -22,6 +22,9 @@ type voterGroup struct {
 func measureVoterGroup(environment Environment, layout *placement.Layout, stripe int) voterGroup {
 	pace := measurePace(environment, layout.Primaries[stripe])
 	group := voterGroup{stripe: stripe, roundTrip: pace.roundTrip}
+	if layout.Pair.Suspended.Contains(stripe) {
+		return voterGroup{stripe: stripe, roundTrip: unlimitedTime}
+	}
 	for member := range placement.AllMembers.All() {
 		switch state := &pace.states[member]; {
 		case state.IsRefusing:

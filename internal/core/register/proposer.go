@@ -146,8 +146,10 @@ func (p *Proposer) observeVote(node placement.NodeID, reply codec.Message) *Vote
 	switch {
 	case vote == nil || !isPrimary:
 		return nil
-	case !vote.Role.IsVoterOf(p.layout):
-		// Like a preemption, this passes: the map spreads, and a new group inherits.
+	case p.layout.Pair.Suspended.Contains(stripe):
+		return nil
+	case !vote.Role.CanVoteIn(p.layout):
+		// Like a preemption, this passes: the map or the suspension state spreads, and a new group inherits.
 		return &Vote{IsReady: true}
 	}
 	p.progress.addVote(stripe, node.Member, vote)

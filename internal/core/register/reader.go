@@ -7,6 +7,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 const (
@@ -45,7 +46,8 @@ type Reader struct {
 	// failedShareCount is the number of shares at the last failed combination.
 	failedShareCount int
 
-	recheck recheck
+	recheck       recheck
+	confirmations []confirmationCall
 	// escalateAt is the elapsed time of the next escalation, quorumDueAt the time at which
 	// the replies of a write quorum are expected, and timerAt that of the timer, or 0.
 	escalateAt, quorumDueAt, timerAt time.Duration
@@ -84,7 +86,7 @@ type ReaderResult struct {
 func NewReader(environment ReadEnvironment, clusterMap *placement.Map, path string, isContended bool) *Reader {
 	r := &Reader{environment: environment, path: path, expectsContendedKey: isContended}
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
-	r.evidence.layout, r.sources.path = &r.layout, path
+	r.evidence.clusterMap, r.evidence.layout, r.sources.path = clusterMap, &r.layout, path
 	r.sources.initializeSources(environment, clusterMap, &r.layout)
 	r.shares, r.senders = make(
 		[]Share,
@@ -125,6 +127,7 @@ func (r *Reader) Start() {
 	if r.expectsContendedKey {
 		r.askWriteQuorum()
 	}
+	r.askThirdSite()
 	r.resetTimer()
 }
 
@@ -204,6 +207,8 @@ func (r *Reader) HandleReply(node placement.NodeID, call Call, reply codec.Messa
 	case *AcceptRequest:
 		vote, _ := reply.(*Vote)
 		r.handleWriteBackVote(node, request, vote)
+	case *suspension.ConfirmRequest:
+		r.handleConfirmation(node, reply)
 	case *ItemCheckRequest:
 		r.handleItemReport(node, request, reply)
 	default:
@@ -248,7 +253,10 @@ func (r *Reader) advanceRead(hasFailed bool) {
 	case hasFailed:
 		r.sources.askShareHolders(nil, r.shares)
 	}
-	if target == nil && !r.sources.awaitsVote() && len(r.recheck.steps) == 0 {
+	if target == nil {
+		r.askThirdSite()
+	}
+	if target == nil && !r.sources.awaitsVote() && !r.awaitsConfirmation() && len(r.recheck.steps) == 0 {
 		if !r.hasAskedWriteQuorum {
 			r.askWriteQuorum()
 		}
@@ -356,13 +364,18 @@ func (r *Reader) escalateRead(now time.Duration) {
 		if target == nil && r.hasAskedWriteQuorum {
 			r.sources.askRemainingVoters(r.evidence.answered)
 		}
+		if r.markConfirmationsOverdue(); target == nil {
+			r.askThirdSite()
+		}
 	} else {
 		// A vote ends the proposer's option to retract, so only a read that can reach a write quorum takes votes.
 		needsVotes := target == nil && r.layout.IsWriteQuorum(r.evidence.answered)
 		if value != nil {
 			r.resetDegradedReads(value)
 		}
-		r.sources.askAllNodes(value, needsVotes)
+		if r.sources.askAllNodes(value, needsVotes); target == nil {
+			r.askAllConfirmers()
+		}
 		if needsVotes {
 			r.resolveBallots()
 		}

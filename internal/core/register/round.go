@@ -39,6 +39,8 @@ type round struct {
 	rejected, failed placement.VoterSet
 	// abstainers have granted a promise without reporting a proposal.
 	abstainers placement.VoterSet
+	// suspended holds the stripes that some granted vote has reported as suspended.
+	suspended placement.StripeSet
 	// distrusted voters were alone in reporting the newest epoch of their group.
 	distrusted placement.VoterSet
 	// isNarrow is true while the round relies on the nearest write quorum alone, at most until hedgeAt.
@@ -89,6 +91,9 @@ func (r *round) markAsked(stripe int, member placement.MemberIndex) {
 func (r *round) askVoters(memberCount int) {
 	counted := r.tally.getVoters()
 	for stripe := range r.layout.Primaries {
+		if r.layout.Pair.Suspended.Contains(stripe) {
+			continue
+		}
 		expected := counted[stripe] | r.pending[stripe]
 		excluded := expected | r.rejected[stripe] | r.failed[stripe]
 		missingCount := memberCount - expected.Count()
@@ -121,6 +126,7 @@ func (r *round) handleVote(node placement.NodeID, vote *Vote) {
 		if vote.IsAbstention {
 			r.abstainers[stripe] = r.abstainers[stripe].Add(node.Member)
 		}
+		r.suspended |= vote.Role.Suspension.SuspendedStripes
 		r.granted[stripe] = r.granted[stripe].Add(node.Member)
 		r.tally.addVote(stripe, node.Member, &vote.Voter)
 		r.discardOlderVotes(stripe, false)

@@ -47,7 +47,7 @@ func (r *Reader) sendWriteBacks(c *candidate, epochs ItemEpochs) {
 
 // handleWriteBackVote has the next poll repeat a write-back whose evidence was outdated.
 func (r *Reader) handleWriteBackVote(node placement.NodeID, request *AcceptRequest, vote *Vote) {
-	if vote == nil || !vote.IsReady || !vote.Role.IsVoterOf(&r.layout) {
+	if vote == nil || !vote.IsReady || !vote.Role.CanVoteIn(&r.layout) {
 		return
 	}
 	c := r.evidence.addCandidate(request.Proposal.Ballot, &request.Proposal.State.Value, &request.Proposal.State.History)

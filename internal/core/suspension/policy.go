@@ -6,6 +6,8 @@ import "github.com/wayward-custody/sharevault/internal/core/placement"
 type Observation struct {
 	// DownSites have a group of the topology without 8 caught-up members, and FailedSites have had one for some time.
 	DownSites, FailedSites placement.SiteSet
+	// AbsentSites are those of DownSites in which such a group is not removed.
+	AbsentSites placement.SiteSet
 	// AreAllGroupsUp covers the groups of the cluster map that are not removed.
 	AreAllGroupsUp bool
 	// IsRequired is true if some worker has recently needed a suspension.
@@ -34,15 +36,18 @@ func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (firs
 		first.Phase, first.Sites = PhaseOpening, sites
 		return first, !isOpen || observed.FailedSites&^s.Sites != 0
 	}
-	first.Phase, first.AbsentSites = PhaseClosing, s.Sites&observed.DownSites
+	first.Phase, first.AbsentSites = PhaseClosing, s.Sites&observed.AbsentSites
 	switch {
-	case s.Sites == 0, s.Topology.CountMaxStripes(clusterMap, first.AbsentSites) >= placement.SuspendedStripeCount:
+	case s.Sites == 0,
+		s.Topology.CountMaxStripes(clusterMap, s.Sites&observed.DownSites) >= placement.SuspendedStripeCount:
 		return State{}, false
 	case isOpen:
 		// A suspension that is in the way of a required one closes at once.
 		return first, !observed.IsRequired || isRequired && first.AbsentSites != s.Sites
+	case s.Phase == PhaseClosed:
+		return first, first.AbsentSites != s.Sites
 	default:
-		return first, s.Sites&observed.FailedSites&^s.AbsentSites != 0
+		return first, first.AbsentSites&observed.FailedSites&^s.AbsentSites != 0
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 	PhaseClosing
 	// PhaseMerging restores the quorums of 3 groups, while the suspended groups merge the records of the pairs.
 	PhaseMerging
-	// PhaseClosed suspends no group.
+	// PhaseClosed suspends only the sites that were absent, which leave no pair.
 	PhaseClosed
 	phaseCount
 )
@@ -52,8 +52,7 @@ type State struct {
 	Phase Phase
 	// Sites holds the sites whose groups in Topology are suspended.
 	Sites placement.SiteSet
-	// AbsentSites, in [PhaseClosing] and [PhaseMerging], holds those of Sites that need not merge. No key range has
-	// two groups in them, so 3 groups hold each write without them.
+	// AbsentSites, in [PhaseClosing] and [PhaseMerging], holds those of Sites that do not merge, and stay suspended.
 	AbsentSites placement.SiteSet
 	// TopologyTerm is the term that set Topology. Both are zero if no suspension can open.
 	TopologyTerm placement.Term
@@ -79,6 +78,9 @@ func (s *State) IsAbove(other *State) bool {
 		cmp.Compare(s.Sites, other.Sites), cmp.Compare(s.AbsentSites, other.AbsentSites)) > 0
 }
 
+// IsSameAs reports whether other, which may be nil, equals s.
+func (s *State) IsSameAs(other *State) bool { return other != nil && *s == *other }
+
 // IsArmed reports whether reads need a confirmation.
 func (s *State) IsArmed() bool { return s.TopologyTerm != 0 }
 
@@ -90,7 +92,7 @@ func (s *State) GetSuccessor() (next State, hasSuccessor bool) {
 	case s.Phase.IsFenced():
 		next.Phase++
 	default:
-		next.Phase, next.Sites, next.AbsentSites = PhaseClosed, 0, 0
+		next.Phase, next.Sites, next.AbsentSites = PhaseClosed, s.AbsentSites, 0
 	}
 	return next, true
 }
@@ -228,4 +230,20 @@ func (t *Topology) CountMaxStripes(clusterMap *placement.Map, sites placement.Si
 		maxCount = max(maxCount, groups.SelectStripes(primaries).Count())
 	}
 	return maxCount
+}
+
+// IncludesHolder reports whether a site of current, or more than lostCount of heard, are outside each tolerable set.
+func (t *Topology) IncludesHolder(current, heard placement.SiteSet, lostCount int) bool {
+	for first, region := range t.Regions {
+		for second := 0; second <= first && region != 0; second++ {
+			missing := placement.SiteSet(0).Add(first).Add(second)
+			if first == second {
+				missing = t.GetRegionSites(first)
+			}
+			if current&^missing == 0 && (heard&^missing).Count() <= lostCount {
+				return false
+			}
+		}
+	}
+	return true
 }

@@ -118,7 +118,9 @@ func (s *Service) isStillBlocked(ctx context.Context, view *View, blocking Evide
 		own.statuses[member].IsComplete = own.statuses[member].IsComplete && !hasLostRanges
 	}
 	evidence[s.Self.Group] = own
-	gap, err := s.findGap(clusterMap, evidence)
+	state, stateGap := s.confirmState(ctx, clusterMap)
+	gap, err := s.findGap(clusterMap, state, evidence)
+	gap.AddGap(stateGap)
 	isBlocked := err == nil && gap.ContainsGap(blocking) && blocking.ContainsGap(gap)
 	if isBlocked {
 		previous.evidence = sample

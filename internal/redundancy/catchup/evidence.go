@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 // minCoveringCount members of a group include 3 of any 7 that acknowledged a write, and so 2 honest
@@ -82,14 +83,20 @@ func getFinishedJoinVersion(clusterMap *placement.Map, index placement.RangeInde
 // may have been rolled back, so with fewer current groups the recovery must hear all 4. A proposal that is
 // only chosen is on 4 members of 2 groups. That takes 3 groups with 7 complete disks, or all that exist.
 // Those must also store the generation, so a group with full disks can only be the fourth.
-func findRangeGap(clusterMap *placement.Map, index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID, evidence []groupEvidence) EvidenceGap {
+// The write of a pair is only in those 2 groups, so one of the current groups must be outside suspended.
+func findRangeGap(
+	clusterMap *placement.Map, index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID,
+	suspended placement.StripeSet, evidence []groupEvidence,
+) EvidenceGap {
 	var gap EvidenceGap
 	var currentCount, completeCount, coveringCount, heardCount int
-	for _, group := range primaries {
+	hasCurrentPairGroup := false
+	for stripe, group := range primaries {
 		donors := &evidence[group]
 		diskCount := donors.countCompleteDisks()
 		if donors.isCurrent(getFinishedJoinVersion(clusterMap, index, group)) {
 			currentCount++
+			hasCurrentPairGroup = hasCurrentPairGroup || !suspended.Contains(stripe)
 		}
 		if diskCount >= minCoveringCount {
 			coveringCount++
@@ -103,7 +110,7 @@ func findRangeGap(clusterMap *placement.Map, index placement.RangeIndex, primari
 			gap.AbsentGroups = append(gap.AbsentGroups, group)
 		}
 	}
-	isFresh := currentCount >= placement.AcceptGroupCount || heardCount == placement.StripeCount
+	isFresh := currentCount >= placement.AcceptGroupCount && hasCurrentPairGroup || heardCount == placement.StripeCount
 	if completeCount >= placement.WriteGroupCount && isFresh {
 		return EvidenceGap{}
 	}
@@ -114,16 +121,21 @@ func findRangeGap(clusterMap *placement.Map, index placement.RangeIndex, primari
 
 // findGap returns what evidence lacks for the key ranges of this group. Until a move has
 // finished, votes count under the previous primary groups as well as the new ones.
-func (s *Service) findGap(clusterMap *placement.Map, evidence []groupEvidence) (EvidenceGap, error) {
+func (s *Service) findGap(
+	clusterMap *placement.Map, state *suspension.State, evidence []groupEvidence,
+) (EvidenceGap, error) {
 	var gap EvidenceGap
 	latest := s.Map.Get()
 	for _, index := range s.allRanges {
 		if latest.KeepsRange(s.Self.Group, index) && latest.GetRangeVersion(index) != clusterMap.GetRangeVersion(index) {
 			return gap, fmt.Errorf("key range %d moved during the recovery", index)
 		}
+		if isRestoredByPartner(clusterMap, state, index, s.Self.Group, evidence) {
+			continue
+		}
 		for _, primaries := range [...][placement.StripeCount]placement.GroupID{clusterMap.Ranges[index], clusterMap.GetPreviousPrimaries(index)} {
 			if slices.Contains(primaries[:], s.Self.Group) {
-				gap.AddGap(findRangeGap(clusterMap, index, primaries, evidence))
+				gap.AddGap(findRangeGap(clusterMap, index, primaries, state.GetSuspendedStripes(clusterMap, primaries), evidence))
 			}
 		}
 	}

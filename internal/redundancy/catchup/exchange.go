@@ -67,6 +67,7 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 	reply := &CompareReply{Generations: s.Replica.GetEchoedGenerations(), Leases: s.Replica.GetLeases(), DonorStatus: DonorStatus{
 		Life: s.Life, IsReady: s.Replica.IsReady(), IsComplete: s.Replica.IsComplete(), HasVolatileGenerations: isVolatile,
 		MapVersion: installed.Version, MapFingerprint: installed.GetFingerprint(), InheritedVersion: s.Replica.GetInheritedVersion(),
+		Suspension: *s.Suspensions.GetReplica(), // It follows the readiness, because a catch-up raises it.
 	}}
 	if requester.Group == s.Self.Group {
 		view, recovered := s.GetView(), s.recoveredView.Load()
@@ -184,6 +185,9 @@ func (s *Service) runPull(ctx context.Context, donor placement.NodeID, ranges []
 		return DonorStatus{}, errOtherMap
 	}
 	if err := s.Replica.MergeLeases(reply.Leases, s.GetGenerationHint()); err != nil {
+		return DonorStatus{}, err
+	}
+	if err := s.Suspensions.AddReport(donor, reply.Suspension.Register); err != nil {
 		return DonorStatus{}, err
 	}
 	if err := s.learnGenerations(ctx, donor, reply.Generations); err != nil || !isEligible(reply.DonorStatus) {

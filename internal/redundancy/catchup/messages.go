@@ -4,6 +4,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/redundancy/keyscan"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
@@ -75,6 +76,8 @@ type DonorStatus struct {
 	// HasVolatileGenerations is true if the donor's disk is full, so that it may
 	// echo the requester's generations only until it restarts.
 	HasVolatileGenerations bool
+	// Suspension had taken effect before the donor compared.
+	Suspension suspension.Replica
 }
 
 // RangeBuckets holds the donor's bucket digests of one range.
@@ -111,6 +114,7 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.MapFingerprint)
 	codec.Uint(c, &m.InheritedVersion)
+	m.Suspension.Code(c)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	m.Leases.Code(c)
 	codec.List(c, &m.Ranges, (*RangeBuckets).Code)

@@ -60,7 +60,7 @@ func (s *Service) mergeRecoverers(ctx context.Context, recoverers placement.Memb
 			recoverers = recoverers.Remove(member)
 		}
 	}
-	return recoverers.Count() >= sourceCount
+	return recoverers.Count() >= sourceCount && s.hasDonorState(ctx, recoverers)
 }
 
 // startGeneration returns the generation of a recovery in view. Donors echo it in their votes. A
@@ -114,6 +114,7 @@ func (s *Service) recoverGroup(ctx context.Context, view *View) error {
 	}
 	s.prefetchRecords(ctx, view.Members.Remove(s.Self.Member), sharesEpoch)
 	clusterMap := s.Map.Get()
+	state, stateGap := s.confirmState(ctx, clusterMap)
 	evidence, err := (&recovery{Service: s, accepted: accepted}).collectEvidence(ctx, clusterMap, view, hasLostRanges)
 	if err != nil {
 		return err
@@ -121,10 +122,14 @@ func (s *Service) recoverGroup(ctx context.Context, view *View) error {
 	if s.Replica.GetGenerations()[s.Self.Group] != generation {
 		return errGenerationRaised
 	}
-	gap, err := s.findGap(clusterMap, evidence)
+	if !state.IsArmed() && s.Suspensions.GetState().IsArmed() {
+		return errStateChanged
+	}
+	gap, err := s.findGap(clusterMap, state, evidence)
 	if err != nil {
 		return err
 	}
+	gap.AddGap(stateGap)
 	if !accepted.ContainsGap(gap) {
 		s.blockingGap.Store(&viewGap{view: *view, gap: gap})
 		return gap.newError()

@@ -204,7 +204,7 @@ func TestGroupWithoutTheVotesOfAFinishedMoveIsNotCurrent(t *testing.T) {
 		for _, node := range listGroupNodes(0, 1, 2) {
 			evidence[node.Group].addDonor(node.Member, DonorStatus{IsComplete: true, IsReady: node.Group != 0, InheritedVersion: inheritedVersion})
 		}
-		require.Equal(t, expected, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], evidence))
+		require.Equal(t, expected, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0, evidence))
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/base/background"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/failover"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -61,6 +62,8 @@ type Options struct {
 	Map     *placement.LiveMap
 	Self    placement.NodeID
 	Replica *replica.Replica
+	// Suspensions defaults to an empty store that saves nothing.
+	Suspensions *failover.Store
 	// Life identifies this process, and differs at every start.
 	Life uint64
 	// GetView returns the installed epoch, or nil between epochs.
@@ -128,6 +131,9 @@ type Service struct {
 func New(options Options) *Service {
 	options.Random = cmp.Or(options.Random, cryptorand.Reader)
 	options.Runtime = cmp.Or(options.Runtime, timing.System)
+	if options.Suspensions == nil {
+		options.Suspensions, _ = failover.OpenStore(options.Runtime, nil, func([]byte) error { return nil }) // It decodes nothing.
+	}
 	s := &Service{Options: options}
 	for index := range s.Map.Get().Ranges {
 		s.allRanges = append(s.allRanges, placement.RangeIndex(index))
@@ -173,7 +179,8 @@ func (s *Service) AttemptCatchUp(ctx context.Context) error {
 		unready, recovered := s.pullMembers(ctx, members[:pullCount])
 		candidates, recoverers, members = candidates&^unready, recoverers|recovered, members[pullCount:]
 	}
-	if s.donors.Count() >= placement.MinActiveMemberCount || s.mergeRecoverers(ctx, recoverers) {
+	if s.donors.Count() >= placement.MinActiveMemberCount && s.hasDonorState(ctx, s.donors) ||
+		s.mergeRecoverers(ctx, recoverers) {
 		return s.CompleteCatchUp(ctx)
 	}
 	if candidates.Count() >= placement.MinActiveMemberCount && s.countStalledAttempt(view) <= maxStalledAttemptCount {

@@ -272,9 +272,11 @@ func (r *read) GetPeerState(id placement.NodeID) register.PeerState {
 	return state
 }
 
-func (r *read) GetQueueingDelay() time.Duration     { return millisecond }
-func (r *read) GetTolerance() time.Duration         { return tolerance }
-func (r *read) GetElapsedTime() time.Duration       { return r.cluster.now - r.startedAt }
+func (r *read) GetQueueingDelay() time.Duration    { return millisecond }
+func (r *read) GetTolerance() time.Duration        { return tolerance }
+func (r *read) GetElapsedTime() time.Duration      { return r.cluster.now - r.startedAt }
+func (*read) ListConfirmers() []register.Confirmer { return nil }
+
 func (r *read) GetReadBudget() *register.ReadBudget { return &r.cluster.budget }
 func (r *read) FillRandom(buffer []byte)            { _, _ = r.cluster.random.Read(buffer) }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
@@ -54,9 +55,11 @@ func (d *Dealer) locateValue(ctx context.Context, path string, filter WriteFilte
 		replies, callErr = d.callLocate(ctx, nodes, &LocateRequest{Path: path, Filter: filter})
 		s.latest, s.committed = selectLatest(nodes, replies), selectCommitted(nodes, replies)
 		var answered, voters placement.VoterSet
+		var terms suspension.Evidence
 		for index, reply := range replies {
 			if stripe := index / positionCount; reply.IsReady {
 				answered[stripe] = answered[stripe].Add(nodes[index].Member)
+				terms.SetReport(d.Map, nodes[index], reply.Role.Suspension)
 				if reply.Role.IsVoterOf(&s.layout) && !reply.Ballot.IsAbove(s.latest.Ballot) {
 					voters[stripe] = voters[stripe].Add(nodes[index].Member)
 				}
@@ -70,7 +73,7 @@ func (d *Dealer) locateValue(ctx context.Context, path string, filter WriteFilte
 				s.addHolder(nodes[index], &replies[index])
 			}
 		}
-		s.isFresh = s.layout.IsReadQuorum(voters)
+		s.isFresh = terms.PermitsRead(s.layout.Primaries, voters) || !terms.IsArmed() && s.layout.IsReadQuorum(voters)
 		return s, nil
 	}
 	return nil, fmt.Errorf("%w: no read quorum answered: %w", ErrUnavailable, callErr)

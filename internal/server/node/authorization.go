@@ -70,6 +70,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	case protocol.TypeRead, protocol.TypeSubmit, protocol.TypeScanPaths, protocol.TypeProbePaths, protocol.TypePollTasks,
 		protocol.TypeTaskResult, protocol.TypeFalseEvidence, protocol.TypeCompareCommitDigests, protocol.TypeCompareCommits:
 		return !isNode
+	case protocol.TypeConfirmTerm, protocol.TypeSuspension:
+		return !isNode // serveSuspension checks the rights for a change.
 	case protocol.TypeStore:
 		return true
 	case protocol.TypeSignedSet:

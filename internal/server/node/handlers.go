@@ -55,6 +55,10 @@ func (n *node) handleRequest(request *transport.Request) {
 	switch messageType {
 	case protocol.TypeRead:
 		decodeRequest(n, request, func(message *register.ReadRequest) { n.serveRead(request, message) })
+	case protocol.TypeConfirmTerm:
+		n.serveConfirmation(request)
+	case protocol.TypeSuspension:
+		n.serveSuspension(request)
 	case protocol.TypeReadTerms:
 		decodeRequest(n, request, func(notice *degraded.TermNotice) { n.degraded.HandleTerms(request.Peer.Node.Member, notice) })
 	case protocol.TypeStore:

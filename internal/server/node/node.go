@@ -18,6 +18,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/cluster/epochs"
+	"github.com/wayward-custody/sharevault/internal/cluster/failover"
 	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
@@ -63,6 +64,7 @@ type node struct {
 	epochs      Epochs
 	replica     *replica.Replica
 	catchUp     *catchup.Service
+	suspensions *failover.Store
 	agent       *repair.Agent
 	scheduler   *repair.Scheduler
 	degraded    *degraded.Service

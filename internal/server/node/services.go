@@ -22,9 +22,13 @@ import (
 
 func (n *node) openReplica() error {
 	startedAt := n.runtime.GetTime()
-	var err error
+	err := n.openSuspensions()
+	if err != nil {
+		return err
+	}
 	n.replica, err = replica.Open(replica.Options{
-		Map: n.clusterMap, Self: n.self.Node, Storage: n.storage,
+		GetSuspension: n.suspensions.GetState,
+		Map:           n.clusterMap, Self: n.self.Node, Storage: n.storage,
 		GetTime:     func() time.Duration { return n.runtime.GetTimeSince(startedAt) },
 		GetWallTime: func() register.Timestamp { return register.Timestamp(n.runtime.GetWallTime().UnixMicro()) },
 		GetEpoch: func() (placement.Epoch, bool) {
@@ -51,7 +55,8 @@ func (n *node) createServices(settings *config.Node) {
 	n.replica.Pieces = n.epochs
 	n.broker = delegation.NewBroker(delegation.Ticket(n.epochs.GetLifeID()), func() time.Duration { return n.runtime.GetTimeSince(startedAt) })
 	n.catchUp = catchup.New(catchup.Options{
-		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
+		Suspensions: n.suspensions,
+		Map:         n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
 		Call: n.callDonor, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
 		Verifier: n.verifier, OnFalseEvidence: func(donor placement.NodeID) { n.reportFalseEvidence(donor, status.EvidenceRecord) },
 		GetGenerationHint: func() uint64 { return uint64(n.runtime.GetWallTime().Unix()) }, Random: n.random, Runtime: n.runtime,

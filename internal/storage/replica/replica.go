@@ -14,6 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/storage/pathindex"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
@@ -64,6 +65,8 @@ type Options struct {
 	Pieces  PieceCipher
 	// GetEpoch returns the installed epoch, or zero between epochs.
 	GetEpoch func() (epoch placement.Epoch, isActive bool)
+	// GetSuspension, if set, returns the node's suspension state.
+	GetSuspension func() *suspension.State
 	// GetTime returns a monotonic time.
 	GetTime func() time.Duration
 	// GetWallTime, if set, lets [Replica.Sweep] report expired soft deletions.

@@ -13,6 +13,9 @@ func (r *Replica) getRole(clusterMap *placement.Map, index placement.RangeIndex)
 	stripe := slices.Index(clusterMap.Ranges[index][:], r.Self.Group)
 	role.MapVersion, role.RangeVersion = clusterMap.Version, clusterMap.GetRangeVersion(index)
 	role.IsJoining = stripe >= 0 && clusterMap.GetJoinVersion(index, stripe) > r.inheritedVersion.Load()
+	if r.GetSuspension != nil {
+		role.Suspension = r.GetSuspension().CreateRangeReport(clusterMap, r.Self.Group, index)
+	}
 	return role, stripe >= 0 && !role.IsJoining
 }
 
@@ -67,6 +70,13 @@ func (r *Replica) MarkInherited(version uint64) {
 		}
 	}
 	r.inheritedVersion.Store(max(previous, version))
+}
+
+// DiscardVotes keeps the accepted proposals of ranges, but not as votes.
+func (r *Replica) DiscardVotes(ranges []placement.RangeIndex) {
+	for _, index := range ranges {
+		r.ranges[index].discardVotes()
+	}
 }
 
 // discardVotes keeps the accepted proposals, but not as votes. A group that returns to a
