@@ -34,6 +34,9 @@ exited are started, paused ones continue, and partitions and limits end.`,
 					return fmt.Errorf("--%s is %d, expected a positive number", name, value)
 				}
 			}
+			if err := options.SurvivalGoal.Validate(); err != nil {
+				return fmt.Errorf("--survival-goal %w", err)
+			}
 			if topologyFile != "" {
 				if options.Topology, err = topology.Load(topologyFile); err != nil {
 					return err
@@ -51,6 +54,8 @@ exited are started, paused ones continue, and partitions and limits end.`,
 		"JSON `FILE` with the sites and their round-trip times (default with --netns: the reference topology)")
 	flags.StringVar((*string)(&options.Placement), "placement", "",
 		"assignment of key ranges, distance or uniform (default: distance with --topology or --netns)")
+	flags.StringVar((*string)(&options.SurvivalGoal), "survival-goal", "",
+		"site, or region to keep writing without a region; also changes an existing cluster (default site)")
 	flags.BoolVar(&options.UseNamespaces, "netns", false, "give each site a network namespace, with the delays of the topology; needs root")
 	flags.Float64Var(&options.LinkMegabitsPerSecond, "link-mbit", 0, "with --netns, cap the traffic that leaves each site, in Mbit/s")
 	flags.DurationVar(&timeout, "timeout", defaultStartTimeout, "maximum time to wait until the cluster serves")
@@ -64,6 +69,11 @@ func runDevUp(command *cobra.Command, options devcluster.Options, timeout time.D
 	cluster, err := devcluster.Up(ctx, options)
 	if err != nil {
 		return err
+	}
+	if options.SurvivalGoal != "" {
+		if err := publishSurvivalGoal(command, &clientFlags{directory: options.Directory}, options.SurvivalGoal); err != nil {
+			return err
+		}
 	}
 	if options.Topology != nil && cluster.GetTopology() == nil {
 		command.PrintErrln("Without --netns, --topology sets only the sites and the placement, and adds no delay.")

@@ -62,6 +62,9 @@ func formatInitResult(directory string, result *provision.Result) string {
 	if comparison := result.Placement; comparison != nil {
 		text.WriteString(formatQualities(namedQuality{"by distance", comparison.Target}, namedQuality{"uniform", comparison.Uniform}))
 	}
+	if result.IsNewCluster {
+		text.WriteString(result.SurvivalSummary)
+	}
 	for _, name := range result.RetiredNames {
 		fmt.Fprintf(&text, "%s has left its host's bundle. Install that, and run: sharevault certificate revoke %s --dir %s\n",
 			name, quoteShellWord(provision.GetTLSFiles(directory, name).CertificateFile), quoteShellWord(directory))

@@ -22,7 +22,8 @@ import (
 
 func newMapCommand() *cobra.Command {
 	return newCommandGroup("map", "Show or change the cluster map",
-		newMapShowCommand(), newMapSetAddressCommand(), newMapSetSiteCommand(), newMapRecoverCommand())
+		newMapShowCommand(), newMapSetAddressCommand(), newMapSetSiteCommand(), newMapSetSurvivalGoalCommand(),
+		newMapRecoverCommand())
 }
 
 func newMapShowCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
@@ -27,6 +28,8 @@ type Inventory struct {
 	AllowsSharedHosts bool `toml:"allow_shared_hosts,omitempty"`
 	// AllowsPrivilegedPorts permits ports below 1024, which the systemd units lack the capability to bind.
 	AllowsPrivilegedPorts bool `toml:"allow_privileged_ports,omitempty"`
+	// SurvivalGoal is that of a new cluster. Unless it is empty, an existing cluster must have it.
+	SurvivalGoal placement.SurvivalGoal `toml:"survival_goal,omitempty"`
 	// ItemFormat is copied to each configuration of a client, a gateway or an operator.
 	ItemFormat sharing.Format `toml:"item_format,omitempty"`
 	// RepairDelay and RepairBytesPerSecond are copied to each node's configuration.

@@ -50,6 +50,9 @@ func (i *Inventory) Validate() error {
 	if i.StateDirectory == "" {
 		v.addViolation("state_directory", "is empty")
 	}
+	if err := i.SurvivalGoal.Validate(); err != nil {
+		v.addViolation("survival_goal", "%v", err)
+	}
 	if i.ItemFormat.Validate() != nil {
 		v.addViolation("item_format", "is %q, expected %q or %q", i.ItemFormat, sharing.FormatCompact, sharing.FormatShamir)
 	}

@@ -116,6 +116,10 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 		return nil, err
 	}
 	if current != nil {
+		if goal := hosts.SurvivalGoal; goal != "" && goal != current.GetSurvivalGoal() {
+			return nil, fmt.Errorf("survival_goal is %q, but the cluster map has %q; "+
+				"first run `sharevault map set-survival-goal %[1]s`", string(goal), current.GetSurvivalGoal())
+		}
 		if planned.Distance != nil && planned.Distance.RoundTrips.IsNear(roundTrips) {
 			roundTrips = nil
 		}
@@ -124,10 +128,16 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 	}
 	salt := make([]byte, placement.SaltSize)
 	rand.Read(salt)
+	var created *placement.Map
 	if roundTrips == nil {
-		return placement.NewMap(salt, planned.Sites, planned.Groups)
+		created, err = placement.NewMap(salt, planned.Sites, planned.Groups)
+	} else {
+		created, err = placement.NewMapByDistance(salt, planned.Sites, planned.Groups, roundTrips)
 	}
-	return placement.NewMapByDistance(salt, planned.Sites, planned.Groups, roundTrips)
+	if err != nil {
+		return nil, err
+	}
+	return created, created.SetSurvivalGoal(hosts.SurvivalGoal)
 }
 
 // getRoundTrips returns nil if hosts states none. A site that has left the cluster needs none.

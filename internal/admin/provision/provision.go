@@ -60,6 +60,8 @@ type Result struct {
 	HasNewRoundTrips bool `json:"has_new_round_trips,omitempty"`
 	// RegionProblems is the result of [placement.Map.DescribeRegionProblems].
 	RegionProblems string `json:"region_problems,omitempty"`
+	// SurvivalSummary is the result of [placement.Map.DescribeSurvivalGoal].
+	SurvivalSummary string `json:"survival_summary"`
 }
 
 // generator writes the files of one cluster directory.
@@ -159,6 +161,7 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 		}
 	}
 	result.HasNewRoundTrips, result.RegionProblems = planned.ProposedRoundTrips != nil, planned.DescribeRegionProblems()
+	result.SurvivalSummary = planned.DescribeSurvivalGoal()
 	if current == nil {
 		result.Placement = planned.CompareTarget()
 		if err := writerkey.CreateFirstRing(g.getPath(WriterKeyFile), writerkey.NewClusterID(planned.Salt)); err != nil {

@@ -182,7 +182,8 @@ func (w *Worker) finishTerm(ctx context.Context, clusterMap *placement.Map, stat
 			hasMerged := status.MapVersion <= clusterMap.Version &&
 				(status.Merged == mark || !step.requiredSites.Contains(clusterMap.GetSite(node.Group)))
 			return status.State == state && (!state.Phase.IsFirst() || status.Promise == state.Term) &&
-				(state.Phase != suspension.PhaseMerging || hasMerged)
+				(state.Phase != suspension.PhaseMerging || hasMerged) &&
+				(state.Phase != suspension.PhaseArming || status.MapVersion >= clusterMap.Version)
 		}
 		if !step.installRegister(ctx, suspension.Register{Promise: state.Term, State: state}) {
 			return

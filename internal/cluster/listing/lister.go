@@ -16,6 +16,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 const (
@@ -115,7 +116,7 @@ func (l *Lister) scanNodes(
 			cutoffCounts[node]++
 		}
 	}
-	return l.mergeReplies(request.Scope, replies, end), end, nil
+	return l.mergeReplies(request.Scope, replies, &call.terms, end), end, nil
 }
 
 // checkMapVersion rejects a reply under another map, whose quorums may not intersect this one's.
@@ -147,7 +148,9 @@ func validateScanReply(request *ScanRequest, reply *ScanReply) error {
 	return nil
 }
 
-func (l *Lister) mergeReplies(scope Scope, replies map[placement.NodeID]*ScanReply, end string) (candidates []*candidate) {
+func (l *Lister) mergeReplies(
+	scope Scope, replies map[placement.NodeID]*ScanReply, terms *suspension.Evidence, end string,
+) (candidates []*candidate) {
 	reported := map[string]*candidate{}
 	for node, reply := range replies {
 		for _, entry := range reply.Entries {
@@ -167,7 +170,7 @@ func (l *Lister) mergeReplies(scope Scope, replies map[placement.NodeID]*ScanRep
 	// Nodes with different key ranges represent a directory by different paths.
 	for _, path := range slices.Sorted(maps.Keys(reported)) {
 		current := reported[path]
-		current.isPresent = current.voters.IsStrictReadQuorum()
+		current.isPresent = terms.PermitsRead(l.Map.Ranges[current.rangeIndex], current.voters)
 		if last := len(candidates) - 1; last < 0 || scope.getEntryName(candidates[last].path) != scope.getEntryName(path) {
 			candidates = append(candidates, current)
 		} else if current.isPresent {

@@ -3,12 +3,14 @@ package listing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 const (
@@ -49,17 +51,31 @@ type quorumCall[Reply any] struct {
 	states [][placement.GroupSize]callState
 	// firstMember spreads the load of successive calls over each group.
 	firstMember int
+	startedAt   time.Time
+	// terms holds the report that preceded each reply, and those of other nodes.
+	terms suspension.Evidence
 }
 
 type callResult[Reply any] struct {
 	node   placement.NodeID
 	reply  Reply
 	ranges *RangeSet
+	report suspension.Report
 	err    error
 }
 
 // collectReplies returns the replies, or an error when ctx ends.
 func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.NodeID]Reply, error) {
+	for ranges := q.ranges; ; q.ranges = ranges {
+		if replies, err := q.collectRepliesOnce(ctx); !errors.Is(err, errUnconfirmedTerm) {
+			return replies, err
+		} else if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w: %w", err, context.Cause(ctx))
+		}
+	}
+}
+
+func (q *quorumCall[Reply]) collectRepliesOnce(ctx context.Context) (map[placement.NodeID]Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	q.states, q.firstMember = make([][placement.GroupSize]callState, len(q.Map.Groups)), rand.IntN(placement.GroupSize)
@@ -68,7 +84,9 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 	replies := map[placement.NodeID]Reply{}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	pendingCount, needsPlan, lastFailure, startedAt := 0, true, "", time.Now()
+	pendingCount, needsPlan, lastFailure := 0, true, ""
+	q.startedAt, q.terms = time.Now(), suspension.Evidence{}
+	confirmations := q.askConfirmers(ctx)
 	for {
 		// Ranges that have their quorum keep it, so each is checked about once.
 		for len(q.ranges) > 0 && q.hasQuorum(q.ranges[0]) {
@@ -77,7 +95,7 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 		if len(q.ranges) == 0 {
 			return replies, nil
 		}
-		if elapsed := time.Since(startedAt); q.missingRanges != nil &&
+		if elapsed := time.Since(q.startedAt); q.missingRanges != nil &&
 			(elapsed >= maxQuorumWait || elapsed >= minQuorumWait && pendingCount == 0) && len(replies) > 0 {
 			q.recordMissingRanges()
 			return replies, nil
@@ -85,22 +103,28 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 		if needsPlan || pendingCount == 0 {
 			for _, node := range q.selectNodes() {
 				pendingCount++
-				go func() {
-					reply, ranges, err := q.callNode(ctx, node)
-					results <- callResult[Reply]{node, reply, ranges, err}
-				}()
+				go func() { results <- q.askNode(ctx, node) }()
 			}
+		}
+		if pendingCount == 0 && q.missingRanges == nil && q.terms.IsArmed() && time.Since(q.startedAt) >= restartDelay &&
+			q.getVoters(q.ranges[0]).IsStrictReadQuorum() {
+			return nil, errUnconfirmedTerm
 		}
 		select {
 		case <-ctx.Done():
 			return nil, fmt.Errorf("no read quorum of key range %d answered%s: %w", q.ranges[0], lastFailure, context.Cause(ctx))
 		case <-ticker.C:
 			needsPlan = true
+		case confirmed := <-confirmations:
+			if q.states[confirmed.node.Group][confirmed.node.Member].ranges == nil {
+				q.terms.SetReport(q.Map, confirmed.node, confirmed.report)
+			}
 		case result := <-results:
 			pendingCount--
 			state := callState{ranges: result.ranges}
 			if result.err == nil {
 				replies[result.node] = result.reply
+				q.terms.SetReport(q.Map, result.node, result.report)
 			} else {
 				state, lastFailure = callState{excludedUntil: time.Now().Add(retryDelay)}, fmt.Sprintf(" (node %v: %v)", result.node, result.err)
 			}
@@ -118,7 +142,10 @@ func (q *quorumCall[Reply]) recordMissingRanges() {
 }
 
 func (q *quorumCall[Reply]) hasQuorum(index placement.RangeIndex) bool {
-	var voters placement.VoterSet
+	return q.terms.PermitsRead(q.Map.Ranges[index], q.getVoters(index))
+}
+
+func (q *quorumCall[Reply]) getVoters(index placement.RangeIndex) (voters placement.VoterSet) {
 	for stripe, group := range q.Map.Ranges[index] {
 		for member := range placement.AllMembers.All() {
 			if ranges := q.states[group][member].ranges; ranges != nil && ranges.HasRange(index) {
@@ -126,7 +153,7 @@ func (q *quorumCall[Reply]) hasQuorum(index placement.RangeIndex) bool {
 			}
 		}
 	}
-	return voters.IsStrictReadQuorum()
+	return voters
 }
 
 // groupPlan describes what a group can still contribute.
@@ -182,7 +209,7 @@ func (q *quorumCall[Reply]) selectNodes() (nodes []placement.NodeID) {
 		slices.SortFunc(options, func(a, b option) int {
 			return cmp.Or(cmp.Compare(a.missingCount, b.missingCount), cmp.Compare(a.plan.roundTrip, b.plan.roundTrip))
 		})
-		options = options[:min(len(options), placement.AcceptGroupCount)]
+		options = options[:min(len(options), q.getGroupCount(now))]
 		if len(options) < placement.AcceptGroupCount && q.missingRanges != nil {
 			// Without a quorum, any remaining member may be the only one that knows a path.
 			options = options[:0]

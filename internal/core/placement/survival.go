@@ -174,3 +174,41 @@ func (m *Map) ListSiteNames(sites SiteSet) (names []string) {
 	}
 	return names
 }
+
+// FindWorstRegion returns the region that has two or more primary groups of the most key ranges, and their number.
+func (m *Map) FindWorstRegion() (region string, rangeCount int) {
+	rangeCounts := map[string]int{}
+	for _, primaries := range m.Ranges {
+		for stripe, group := range primaries {
+			name := m.GetRegion(group)
+			isFirst := !slices.ContainsFunc(primaries[:stripe], func(other GroupID) bool { return m.GetRegion(other) == name })
+			if !isFirst || m.countInRegion(primaries, group) < SuspendedStripeCount {
+				continue
+			}
+			if rangeCounts[name]++; rangeCounts[name] > rangeCount {
+				region, rangeCount = name, rangeCounts[name]
+			}
+		}
+	}
+	return region, rangeCount
+}
+
+// DescribeSurvivalGoal returns lines that state what the outage of a region stops, and what the goal of m costs.
+func (m *Map) DescribeSurvivalGoal() string {
+	const cost = "each read also asks a third site, so the median read is slower; two sites or one region alone " +
+		"answer no read; and during a failover a write survives the rollback of one group instead of two"
+	if m.SurvivalGoal == GoalRegion {
+		return fmt.Sprintf("Survival goal %q: writes resume without a region or any two sites.\nIn exchange, %s.\n",
+			GoalRegion, cost)
+	}
+	region, rangeCount := m.FindWorstRegion()
+	text := fmt.Sprintf("Survival goal %q: the outage of region %q would stop the writes of %.0f%% of the secrets.\n",
+		GoalSite, region, float64(100*rangeCount)/float64(len(m.Ranges)))
+	if rangeCount == 0 {
+		text = fmt.Sprintf("Survival goal %q: the outage of two sites would stop the writes of some secrets.\n", GoalSite)
+	}
+	if m.CheckRegionSurvival() != nil {
+		return text
+	}
+	return text + fmt.Sprintf("The goal %q keeps them. In exchange, %s.\n", GoalRegion, cost)
+}

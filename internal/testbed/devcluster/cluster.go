@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/testbed/devcluster/sitenet"
 	"github.com/wayward-custody/sharevault/internal/testbed/topology"
 )
@@ -61,6 +62,8 @@ type settings struct {
 	Executable            string        `json:"executable"`
 	// Placement is that with which the cluster was created. It is empty if uniform was the only one.
 	Placement Placement `json:"placement,omitempty"`
+	// initialGoal is set only while the cluster is being created. Its map has the goal afterwards.
+	initialGoal placement.SurvivalGoal
 }
 
 // Cluster controls the local cluster in one directory. It is safe for

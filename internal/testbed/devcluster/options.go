@@ -48,6 +48,8 @@ type Options struct {
 	// Placement defaults to [PlacementDistance] with a topology. [PlacementUniform] has a higher read
 	// floor, and lets two sites share fewer secrets; use it for comparison. See journal/placement.md.
 	Placement Placement
+	// SurvivalGoal is that of a new cluster. A change of the map sets that of an existing one.
+	SurvivalGoal placement.SurvivalGoal
 	// UseNamespaces gives each site a network namespace. It needs root.
 	UseNamespaces bool
 	// LinkMegabitsPerSecond caps the traffic that leaves each site. It needs
@@ -73,6 +75,7 @@ func (o Options) getInitialSettings() (settings, *topology.Topology, error) {
 	initial := settings{
 		Placement:             cmp.Or(o.Placement, defaultPlacement),
 		FormatVersion:         settingsFormatVersion,
+		initialGoal:           o.SurvivalGoal,
 		SiteCount:             cmp.Or(o.SiteCount, defaultSiteCount),
 		GroupsPerSite:         cmp.Or(o.GroupsPerSite, 1),
 		UseNamespaces:         o.UseNamespaces,

@@ -35,6 +35,7 @@ func (c *Cluster) createFiles(sites *topology.Topology, initializeDataDirectory 
 		}
 	}
 	options := c.newProvisionOptions(sites.Sites, c.ListNodes())
+	options.Inventory.SurvivalGoal = c.settings.initialGoal
 	if c.settings.Placement == PlacementDistance {
 		addRoundTrips(options.Inventory, sites)
 	}

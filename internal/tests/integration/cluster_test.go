@@ -59,7 +59,8 @@ type clusterOptions struct {
 	// hasHandoffSite adds a fifth site. Without it, every group holds a stripe of every path.
 	hasHandoffSite bool
 	// regions, if set, has one letter for each site, which names its region.
-	regions string
+	regions      string
+	survivalGoal placement.SurvivalGoal
 	// lacksWorker omits the client that runs the ballots of nodes, as a gateway does.
 	lacksWorker bool
 	// hasLiars puts liarMember of each group behind a proxy.
@@ -209,6 +210,7 @@ func (c *cluster) createMap() {
 	var err error
 	c.clusterMap, err = placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
 	require.NoError(c.t, err)
+	require.NoError(c.t, c.clusterMap.SetSurvivalGoal(c.options.survivalGoal))
 	require.NoError(c.t, config.SaveMap(c.getFile("cluster.json"), c.clusterMap))
 }
 
