@@ -52,7 +52,7 @@ type confirmerRanking struct {
 func (c *Coordinator) NewFailoverWorker(logger *slog.Logger) *failover.Worker {
 	return &failover.Worker{
 		Surveyor: failover.Surveyor{Pool: c.pool, Runtime: c.runtime}, Map: c.clusterMap, Logger: logger,
-		FailureTimeout: failover.DefaultFailureTimeout,
+		Timeouts: failover.GetDefaultTimeouts(),
 	}
 }
 

@@ -14,13 +14,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
-const (
-	// formatVersion is that of the stored register.
-	formatVersion = 1
-	// requirementTimeout is the time for which a suspension stays open after its last need, so that a
-	// flapping region causes one failover.
-	requirementTimeout = 10 * time.Second
-)
+// formatVersion is that of the stored register.
+const formatVersion = 1
 
 // Store is the replica of one life of a node. It is safe for concurrent use.
 type Store struct {
@@ -29,8 +24,8 @@ type Store struct {
 	// replica is immutable, and mutex serializes its replacement.
 	replica atomic.Pointer[suspension.Replica]
 
-	mutex      sync.Mutex
-	requiredAt time.Time
+	mutex         sync.Mutex
+	requiredUntil time.Time
 	// reports holds the highest register that each node has reported.
 	reports map[placement.GroupID]*suspension.GroupRegisters
 }
@@ -85,12 +80,12 @@ func (s *Store) mergeLocked(other *suspension.Register) error {
 func (s *Store) HandleRequest(request *suspension.Request) (*suspension.Status, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if request.IsRequired {
-		s.requiredAt = s.runtime.GetTime()
+	now := s.runtime.GetTime()
+	if until := now.Add(time.Duration(request.RequiredMilliseconds) * time.Millisecond); until.After(s.requiredUntil) {
+		s.requiredUntil = until
 	}
 	err := s.mergeLocked(&request.Register)
-	isRequired := !s.requiredAt.IsZero() && s.runtime.GetTimeSince(s.requiredAt) < requirementTimeout
-	return &suspension.Status{Replica: *s.GetReplica(), IsRequired: isRequired}, err
+	return &suspension.Status{Replica: *s.GetReplica(), IsRequired: now.Before(s.requiredUntil)}, err
 }
 
 // AddReport records the register of another node, and merges what two members of its group have reported.

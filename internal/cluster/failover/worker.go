@@ -12,26 +12,37 @@ import (
 )
 
 const (
-	// DefaultFailureTimeout is the time for which a site is down before it is suspended.
-	DefaultFailureTimeout = 3 * time.Second
-	// A worker surveys the nodes about every busyInterval while a site is down or a state is unfinished, and
-	// otherwise every idleInterval.
-	busyInterval = 500 * time.Millisecond
+	// idleInterval separates the surveys while all sites are up and the state is closed.
 	idleInterval = 5 * time.Second
-	// competitorDelay is the time that a worker leaves to one that has begun a term.
-	competitorDelay = 1500 * time.Millisecond
+	// competitorSurveyCount surveys are the time that a worker leaves to one that has begun a term.
+	competitorSurveyCount = 3
 	// termRandomBitCount low bits distinguish the terms of different workers.
 	termRandomBitCount = 32
 )
+
+// Timeouts set the speed of a failover. No answer depends on them.
+type Timeouts struct {
+	// Failure is the time for which a site is down before it is suspended.
+	Failure time.Duration
+	// Recovery is the time for which a suspension stays open after its last need, so that a flapping region
+	// causes one failover.
+	Recovery time.Duration
+	// SurveyInterval is the mean time between surveys while a site is down or a state is unfinished.
+	SurveyInterval time.Duration
+}
+
+// GetDefaultTimeouts returns those of a gateway.
+func GetDefaultTimeouts() Timeouts {
+	return Timeouts{Failure: 3 * time.Second, Recovery: 10 * time.Second, SurveyInterval: 500 * time.Millisecond}
+}
 
 // Worker arms, opens and closes the suspensions of a cluster. Any number of workers may run at once: each term is
 // a Paxos ballot on the nodes' registers, and the later phases of a term follow from its first.
 type Worker struct {
 	Surveyor
-	Map    *placement.LiveMap
-	Logger *slog.Logger
-	// FailureTimeout is normally [DefaultFailureTimeout]. No answer depends on it.
-	FailureTimeout time.Duration
+	Map      *placement.LiveMap
+	Logger   *slog.Logger
+	Timeouts Timeouts
 
 	// known is the highest register that witnesses have reported, and promisedAt the time of its last promise.
 	known                  suspension.Register
@@ -47,7 +58,8 @@ func (w *Worker) Run(ctx context.Context) {
 		if clusterMap.SurvivalGoal != "" && w.isSurveyDue(clusterMap) {
 			w.runStep(ctx, clusterMap)
 		}
-		if w.Runtime.SleepFor(ctx, busyInterval/2+timing.DrawDuration(w.Runtime, busyInterval)) != nil {
+		interval := w.Timeouts.SurveyInterval
+		if w.Runtime.SleepFor(ctx, interval/2+timing.DrawDuration(w.Runtime, interval)) != nil {
 			return
 		}
 	}
@@ -78,20 +90,27 @@ func (w *Worker) isGroupUnreachable(group placement.GroupID) bool {
 
 // runStep spreads the known register, observes the groups, and takes the steps that the result needs.
 func (w *Worker) runStep(ctx context.Context, clusterMap *placement.Map) {
-	request := &suspension.Request{Register: w.known, IsRequired: w.known.State.IsRequired(clusterMap, &w.observed)}
 	w.surveyedAt = w.Runtime.GetTime()
-	survey := w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), request, nil)
+	survey := w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), w.createRequest(clusterMap), nil)
 	w.learnRegister(survey.GetWitnessed())
 	if w.observeGroups(clusterMap, survey); !w.known.State.Topology.IsInMap(clusterMap) {
 		return // The map of this process is outdated.
 	}
 	if _, isNeeded := w.planTerm(clusterMap, &w.known); isNeeded {
-		if w.promisedAt.IsZero() || w.Runtime.GetTimeSince(w.promisedAt) >= competitorDelay {
+		if w.promisedAt.IsZero() || w.Runtime.GetTimeSince(w.promisedAt) >= competitorSurveyCount*w.Timeouts.SurveyInterval {
 			w.runTerm(ctx, clusterMap)
 		}
 	} else {
 		w.finishTerm(ctx, clusterMap, w.known.State)
 	}
+}
+
+func (w *Worker) createRequest(clusterMap *placement.Map) *suspension.Request {
+	request := &suspension.Request{Register: w.known}
+	if w.known.State.IsRequired(clusterMap, &w.observed) {
+		request.RequiredMilliseconds = uint16(w.Timeouts.Recovery.Milliseconds())
+	}
+	return request
 }
 
 func (w *Worker) learnRegister(reported suspension.Register) {
@@ -123,7 +142,7 @@ func (w *Worker) observeGroups(clusterMap *placement.Map, survey Survey) {
 		if !w.observed.DownSites.Contains(site) {
 			w.downSince[site] = w.surveyedAt
 		}
-		if observed.DownSites.Contains(site) && w.Runtime.GetTimeSince(w.downSince[site]) >= w.FailureTimeout {
+		if observed.DownSites.Contains(site) && w.Runtime.GetTimeSince(w.downSince[site]) >= w.Timeouts.Failure {
 			observed.FailedSites = observed.FailedSites.Add(site)
 		}
 	}
@@ -191,8 +210,7 @@ func (w *Worker) finishTerm(ctx context.Context, clusterMap *placement.Map, stat
 		state = next
 		w.learnRegister(suspension.Register{State: state})
 		if _, hasSuccessor := state.GetSuccessor(); !hasSuccessor {
-			request := &suspension.Request{Register: w.known, IsRequired: state.Phase == suspension.PhaseActive}
-			w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), request, func(Survey) bool { return true })
+			w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), w.createRequest(clusterMap), func(Survey) bool { return true })
 		}
 	}
 }

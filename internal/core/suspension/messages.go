@@ -42,8 +42,9 @@ func (r *Register) Merge(other *Register) (isChanged bool) {
 // Request asks a node to merge Register durably, and for its [Status]. Only a worker may send a nonzero one.
 type Request struct {
 	Register
-	// IsRequired is true if the sender cannot reach two groups of a key range, and needs their suspension.
-	IsRequired bool
+	// RequiredMilliseconds is nonzero if the sender cannot reach two groups of a key range. Other workers then
+	// leave the suspension open for that time.
+	RequiredMilliseconds uint16
 }
 
 // GetType implements [protocol.Request].
@@ -52,7 +53,7 @@ func (*Request) GetType() protocol.Type { return protocol.TypeSuspension }
 // Code implements [codec.Message].
 func (m *Request) Code(c *codec.Codec) {
 	m.Register.Code(c)
-	c.Bool(&m.IsRequired)
+	codec.Uint(c, &m.RequiredMilliseconds)
 }
 
 // MergeMark states that a node has merged the records that its group needs in Term, for the key ranges of the
@@ -82,7 +83,7 @@ type Status struct {
 	// Life identifies the node's process.
 	Life       uint64
 	MapVersion uint64
-	// IsReady is true if the node has caught up, and IsRequired if it has had a recent request with that flag.
+	// IsReady is true if the node has caught up, and IsRequired until each RequiredMilliseconds has passed.
 	IsReady, IsRequired bool
 }
 

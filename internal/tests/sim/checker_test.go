@@ -190,6 +190,7 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 	if previous := &path.chosen.State; state.Version < previous.Version || state.Version == previous.Version && state.HasSecret() && !previous.HasSecret() {
 		c.reportViolation(errDivergentState, "%s returned from %+v to %+v", path.name, previous.Value, state.Value)
 	}
+	c.world.countPairCommit(path)
 	c.checkDeletion(path, state)
 	c.checkRetention(path, state)
 	path.recordLateCommands(state)
@@ -235,7 +236,11 @@ func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout)
 			}
 		}
 	}
-	if layout.IsReadQuorum(belowFloor) || layout.IsReadQuorum(belowLatest) || layout.IsReadQuorum(belowVersion) {
+	terms := c.world.collectReports(path.key.GetRange())
+	permitsRead := func(voters placement.VoterSet) bool {
+		return terms.PermitsRead(layout.Primaries, voters) || !terms.IsArmed() && layout.IsReadQuorum(voters)
+	}
+	if permitsRead(belowFloor) || permitsRead(belowLatest) || permitsRead(belowVersion) {
 		c.reportViolation(errStaleQuorum, "%s in groups %v: lower floors %010b, lower proposals %010b, lower versions %010b",
 			path.name, layout.Primaries, belowFloor, belowLatest, belowVersion)
 	}

@@ -46,7 +46,7 @@ func (w *world) findDivergence() error {
 			return fmt.Errorf("node %v is not caught up in an epoch of all members", m.id)
 		}
 	}
-	if err := w.findMapDivergence(); err != nil {
+	if err := cmp.Or(w.findMapDivergence(), w.findSuspensionDivergence()); err != nil {
 		return err
 	}
 	for _, path := range w.paths {

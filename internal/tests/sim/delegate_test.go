@@ -70,7 +70,9 @@ func (w *world) startWorker(host hostIndex) {
 			w.scheduleEvent(w.drawDuration(time.Second), func() { w.startWorker(host) })
 		}
 	}
-	delegation.StartWorker(e.coordinator)
+	if delegation.StartWorker(e.coordinator); w.hasRegionGoal() {
+		e.startFailoverWorker()
+	}
 	if w.getScenario() >= firstMoveSeed {
 		e.scheduleMapExchange()
 	}

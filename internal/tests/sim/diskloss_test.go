@@ -12,7 +12,7 @@ import (
 // The fault model for rollbacks and wipes.
 const (
 	// maxLostDiskCount members of each group may have lost data and not caught up.
-	// One group at a time may exceed it, or two while every proposal is decided.
+	// One group at a time may exceed it, or two while every proposal is decided and no pair can be a quorum.
 	maxLostDiskCount = placement.GroupSize - placement.MinActiveMemberCount
 	// maxDestroyedGroupCount groups may lose stripes beyond local repair, which
 	// leaves the 8 shares of two stripes.
@@ -120,7 +120,7 @@ func (w *world) admitLoss(machines []*machine, destroyed map[*writeRecord]sharin
 		}
 	}
 	if slices.Sort(lostCounts[:]); lostCounts[maxSiteCount-3] > maxLostDiskCount ||
-		lostCounts[maxSiteCount-2] > maxLostDiskCount && w.hasUndecidedProposal() {
+		lostCounts[maxSiteCount-2] > maxLostDiskCount && (w.hasUndecidedProposal() || w.hasRegionGoal()) {
 		return false
 	}
 	group, isBeyondRepair := machines[0].id.Group, false

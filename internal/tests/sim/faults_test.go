@@ -101,7 +101,7 @@ func (w *world) separateHosts(a, b hostSet) {
 }
 
 func (w *world) getSiteHosts(group placement.GroupID) (hosts hostSet) {
-	for host := range hostIndex(len(w.machines) + w.clientCount) {
+	for host := range hostIndex(min(len(w.machines)+w.clientCount, maxHostCount)) {
 		if w.sites[host] == int(group) {
 			hosts |= 1 << host
 		}

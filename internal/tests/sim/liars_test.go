@@ -76,6 +76,7 @@ func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
 		return honest
 	}
 	w.counters[counterLies]++
+	w.falsifySuspension(honest)
 	const lead = 1_000_000
 	switch reply := honest.(type) {
 	case *register.Vote:

@@ -15,6 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
@@ -141,18 +142,18 @@ func (n *node) createServices() {
 }
 
 // newLogger returns a logger that writes to the event log.
-func (n *node) newLogger() *slog.Logger {
-	if n.world.eventLog == nil {
+func (e *endpoint) newLogger() *slog.Logger {
+	if e.world.eventLog == nil {
 		return slog.New(slog.DiscardHandler)
 	}
 	useVirtualTime := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
-			return slog.Duration(slog.TimeKey, n.world.now)
+			return slog.Duration(slog.TimeKey, e.world.now)
 		}
 		return attribute
 	}
 	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: useVirtualTime}
-	return slog.New(slog.NewTextHandler(n.world.eventLog, options)).With("self", n.identity)
+	return slog.New(slog.NewTextHandler(e.world.eventLog, options)).With("self", e.identity, "host", e.host)
 }
 
 func (n *node) handleReadiness() {
@@ -242,6 +243,10 @@ func newReply(messageType protocol.Type) codec.Message {
 		return new(register.ReadReply)
 	case protocol.TypeSubmit:
 		return new(register.SubmitReply)
+	case protocol.TypeSuspension:
+		return new(suspension.Status)
+	case protocol.TypeConfirmTerm:
+		return new(suspension.Report)
 	case protocol.TypeCompareRanges:
 		return new(catchup.CompareReply)
 	case protocol.TypeFetchRecords:

@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	maxSiteCount = 5
+	maxSiteCount = regionSiteCount
+	// handoffSiteCount is the number of sites of a cluster without regions that can hand off a stripe.
+	handoffSiteCount = 5
 	// rangeCount is the number of key ranges in use. The cluster map lists only
 	// these, which makes catch-up cheap, and the paths are chosen to fall into them.
 	rangeCount = 8
@@ -117,6 +119,7 @@ type world struct {
 	isDetectionScheduled bool
 	holdsNextCommit      bool
 	operationCount       int
+	lastActiveTerm       placement.Term
 	traceDigest          uint64
 	counters             map[counter]int
 }
@@ -128,13 +131,16 @@ type clusterFixture struct {
 }
 
 var getFixtures = sync.OnceValue(func() []clusterFixture {
-	return []clusterFixture{newFixture(placement.StripeCount), newFixture(maxSiteCount)}
+	return []clusterFixture{newFixture(placement.StripeCount), newFixture(handoffSiteCount), newFixture(regionSiteCount)}
 })
 
 func newFixture(siteCount int) clusterFixture {
 	sites, groups := make([]placement.Site, siteCount), make([]placement.Group, siteCount)
 	for index := range sites {
 		sites[index], groups[index].Site = placement.Site{Name: fmt.Sprint(index), Region: fmt.Sprint(index)}, index
+		if siteCount == regionSiteCount {
+			sites[index].Region = fmt.Sprint(index / 2)
+		}
 	}
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
 	requireNoError(err)
@@ -162,10 +168,10 @@ func runSeed(options runOptions) (result runResult) {
 	w.startCluster()
 	w.selectLiars()
 	for index := range w.clientCount {
-		w.startClient(hostIndex(len(w.machines) + index))
+		w.startClient(w.getClientHost(index))
 	}
 	for index := range w.random.IntN(maxDealerCount + 1) {
-		w.startDealer(hostIndex(len(w.machines) + w.clientCount + index))
+		w.startDealer(w.getClientHost(w.clientCount + index))
 	}
 	if options.getScenario() >= firstMoveSeed {
 		w.startOperator()
@@ -176,7 +182,12 @@ func runSeed(options runOptions) (result runResult) {
 	if options.isWorkerless() {
 		w.scheduleWorkerlessFaults()
 	}
-	w.scheduleFaults()
+	if options.hasRegions() {
+		w.scheduleRegionFaults()
+	}
+	if !options.hasRegions() || w.drawEvent(0.6) {
+		w.scheduleFaults()
+	}
 	w.runFor(faultPeriod - w.now)
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
@@ -242,9 +253,12 @@ func newWorld(options runOptions) *world {
 	if options.seed%membershipPeriod == membershipPeriod-1 {
 		w.epochs = agreement{world: w}
 	}
-	fixture := drawElement(w, getFixtures())
+	fixture := drawElement(w, getFixtures()[:2])
 	if options.getScenario() >= firstMoveSeed {
 		fixture = getFixtures()[1]
+	}
+	if options.hasRegions() {
+		fixture = options.getRegionFixture()
 	}
 	w.clusterMap, w.maps = fixture.clusterMap, []*placement.Map{fixture.clusterMap}
 	for _, index := range w.random.Perm(len(fixture.paths))[:1+w.random.IntN(4)] {
@@ -281,7 +295,7 @@ func (w *world) drawParameters() {
 	}
 	w.lossRate, w.delayRate, w.duplicateRate = drawRate(0, 0, 0.002, 0.02), drawRate(0, 0.005, 0.03, 0.15), drawRate(0, 0.02)
 	maxLatency, maxSkew := w.drawLogDuration(2*time.Millisecond, 100*time.Millisecond), w.drawLogDuration(time.Microsecond, 10*time.Second)
-	for a := range w.latencies {
+	for a := range max(len(w.clusterMap.Groups), handoffSiteCount) {
 		w.latencies[a][a] = 100 * time.Microsecond
 		for b := range a {
 			w.latencies[a][b] = time.Millisecond + w.drawDuration(maxLatency)
@@ -309,6 +323,11 @@ func (w *world) logEvent(format string, arguments ...any) {
 	if w.eventLog != nil {
 		_, _ = fmt.Fprintf(w.eventLog, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
+}
+
+// getClientHost lets the clients of a large cluster share the hosts that remain.
+func (w *world) getClientHost(index int) hostIndex {
+	return hostIndex(len(w.machines) + index%(maxHostCount-len(w.machines)))
 }
 
 func (w *world) getMachine(id placement.NodeID) *machine { return w.machines[getHost(id)] }
