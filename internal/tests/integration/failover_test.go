@@ -106,10 +106,13 @@ func (c *failoverCluster) isolateSites(sites ...int) {
 	c.setPartitions([][]netip.Addr{addresses}...)
 }
 
-// putOnce requires each put to succeed at its first attempt.
-func (c *failoverCluster) putOnce(vault *client.Client, secrets secretSet) {
+// writeOnce requires each put or delete to succeed at its first attempt.
+func (c *failoverCluster) writeOnce(vault *client.Client, secrets secretSet) {
 	c.t.Helper()
 	c.runForSecrets(secrets, func(ctx context.Context, path string, value []byte) error {
+		if value == nil {
+			return vault.Delete(ctx, path)
+		}
 		_, err := vault.Put(ctx, path, value)
 		return err
 	})
@@ -130,7 +133,8 @@ func (c *failoverCluster) verifyListing(vault *client.Client, prefix string, sec
 	c.t.Helper()
 	page, err := vault.List(c.t.Context(), client.ListOptions{Prefix: prefix, IsRecursive: true})
 	require.NoError(c.t, err)
-	require.Equal(c.t, secrets.listPaths(), page.Paths)
+	isDeleted := func(path string) bool { return secrets[path] == nil }
+	require.Equal(c.t, slices.DeleteFunc(secrets.listPaths(), isDeleted), page.Paths)
 }
 
 func TestEachRegionFailsOverInTurn(t *testing.T) {
@@ -144,7 +148,7 @@ func TestEachRegionFailsOverInTurn(t *testing.T) {
 			c.waitForState(suspension.PhaseActive, sites...)
 			secrets = secrets.generateNextVersions()
 			maps.Copy(secrets, generateSecrets(fmt.Sprintf("accounts/new%d", region), 4, smallSecretSize))
-			c.putOnce(outside, secrets)
+			c.writeOnce(outside, secrets)
 			require.Less(t, time.Since(startedAt), failoverTarget)
 			c.verifySecrets(c.regionClients[(region+2)%3], secrets)
 			c.verifyListing(outside, "accounts/", secrets)
@@ -161,8 +165,10 @@ func TestEachRegionFailsOverInTurn(t *testing.T) {
 			})
 			c.setPartitions()
 			waitUntil(t, "the region reads again", func() error {
-				_, err := inside.Get(t.Context(), stale.listPaths()[0])
-				return err
+				if _, err := inside.Get(t.Context(), stale.listPaths()[0]); errors.Is(err, client.ErrUnavailable) {
+					return err
+				}
+				return nil
 			})
 			c.verifySecrets(inside, secrets)
 			c.waitForState(suspension.PhaseClosed)
@@ -198,7 +204,7 @@ func TestTwoSitesFailOverWhileARackDies(t *testing.T) {
 		c.verifySecrets(c.client, secrets)
 		c.waitForState(suspension.PhaseActive, 4, 5)
 		secrets = secrets.generateNextVersions()
-		c.putOnce(c.regionClients[0], secrets)
+		c.writeOnce(c.regionClients[0], secrets)
 		c.verifySecrets(c.client, secrets)
 	})
 }
@@ -251,7 +257,7 @@ func TestOneSiteStaysSuspendedUntilItReturns(t *testing.T) {
 		c.killNodes(listSitesNodes(0, 1)...)
 		c.waitForState(suspension.PhaseActive, 0, 1)
 		secrets = secrets.generateNextVersions()
-		c.putOnce(c.client, secrets)
+		c.writeOnce(c.client, secrets)
 		c.startNodes(listSiteNodes(0)...)
 		c.waitForState(suspension.PhaseClosed, 1)
 
@@ -259,7 +265,7 @@ func TestOneSiteStaysSuspendedUntilItReturns(t *testing.T) {
 		c.waitForState(suspension.PhaseActive, 1, 4)
 		c.verifySecrets(c.client, secrets)
 		secrets = secrets.generateNextVersions()
-		c.putOnce(c.client, secrets)
+		c.writeOnce(c.client, secrets)
 		c.startNodes(listSitesNodes(1, 4)...)
 		c.waitForState(suspension.PhaseClosed)
 		c.waitUntilSettled(secrets)
@@ -278,7 +284,7 @@ func TestSurvivalGoalChangesOnARunningCluster(t *testing.T) {
 		c.isolateSites(0, 1)
 		c.waitForState(suspension.PhaseActive, 0, 1)
 		secrets = secrets.generateNextVersions()
-		c.putOnce(c.regionClients[1], secrets)
+		c.writeOnce(c.regionClients[1], secrets)
 
 		setGoal(placement.GoalSite)
 		c.setPartitions()

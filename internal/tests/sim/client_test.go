@@ -38,7 +38,7 @@ func (w *world) startClient(host hostIndex) {
 func (c *client) scheduleOperation() {
 	w := c.world
 	c.scheduleEvent(w.drawDuration(w.thinkTime), func() {
-		if w.now >= faultPeriod || w.operationCount >= maxOperationCount {
+		if w.now >= w.faultPeriod || w.operationCount >= maxOperationCount*int(w.faultPeriod/defaultFaultPeriod) {
 			return
 		}
 		w.operationCount++
@@ -142,7 +142,7 @@ func (c *client) writePath(path *pathRecord, command register.Command, value uin
 	})
 	requireNoError(err)
 	result := retried.WriterResult
-	if result.Status == register.StatusIndeterminate && w.now < faultPeriod && w.drawEvent(0.5) {
+	if result.Status == register.StatusIndeterminate && w.now < w.faultPeriod && w.drawEvent(0.5) {
 		ctx, cancel := c.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		if settled := c.coordinator.SettleCommand(ctx, path.name, result.Command); settled.Status == register.StatusApplied ||

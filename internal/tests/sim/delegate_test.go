@@ -64,7 +64,7 @@ func (e *endpoint) submitCommand(path string, command register.Command, floor re
 func (w *world) startWorker(host hostIndex) {
 	e := w.newClientEndpoint(host)
 	e.beforeSend = func() {
-		if w.now < faultPeriod && !e.isDead && w.drawEvent(w.deathRate/200) {
+		if w.now < w.faultPeriod && !e.isDead && w.drawEvent(w.deathRate/200) {
 			w.logEvent("worker %d dies", host)
 			e.isDead = true
 			w.scheduleEvent(w.drawDuration(time.Second), func() { w.startWorker(host) })

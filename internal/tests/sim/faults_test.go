@@ -25,7 +25,7 @@ func (w *world) scheduleFaults() {
 	}
 	for range 1 + w.random.IntN(12) {
 		inject := drawElement(w, kinds)
-		w.scheduleEvent(w.drawDuration(faultPeriod-w.now), func() {
+		w.scheduleEvent(w.drawDuration(w.faultPeriod-w.now), func() {
 			w.counters[counterFaults]++
 			inject(w)
 		})
@@ -34,7 +34,7 @@ func (w *world) scheduleFaults() {
 
 // drawFaultDuration returns a duration that ends at most 1 s after faultPeriod.
 func (w *world) drawFaultDuration() time.Duration {
-	return min(w.drawLogDuration(20*time.Millisecond, 6*time.Second), max(faultPeriod-w.now, 0)+time.Second)
+	return min(w.drawLogDuration(20*time.Millisecond, 6*time.Second), max(w.faultPeriod-w.now, 0)+time.Second)
 }
 
 func (w *world) drawMachines(maxCount int) []*machine {
@@ -203,7 +203,7 @@ func (w *world) interruptVoter(m *machine, request *exchange) {
 func (w *world) interruptCommit(proposer *endpoint) {
 	switch s := &proposer.stragglers; {
 	case s.hasCommitted:
-	case w.holdsNextCommit && w.now < faultPeriod:
+	case w.holdsNextCommit && w.now < w.faultPeriod:
 		w.holdsNextCommit = false
 		*s = stragglers{messageType: protocol.TypeCommit, hosts: ^hostSet(0), delay: 3 * time.Second}
 		w.loseDisksInRounds()

@@ -160,7 +160,7 @@ func (p pathPrefix) Code(c *codec.Codec) { c.String(p.path) }
 
 // replaySubmission has a lying relay pass request to a worker again, much later.
 func (w *world) replaySubmission(n *node, request *register.SubmitRequest) {
-	if w.liars.containsHost(n.host) && w.now < faultPeriod {
+	if w.liars.containsHost(n.host) && w.now < w.faultPeriod {
 		w.counters[counterReplayedCommands]++
 		n.scheduleEvent(w.drawLogDuration(time.Millisecond, 5*time.Second), func() {
 			n.broker.SubmitTask(request, 0, func(*register.SubmitReply) {})
@@ -171,7 +171,7 @@ func (w *world) replaySubmission(n *node, request *register.SubmitRequest) {
 // scheduleFalseRequest has liar ask its worker, throughout the faults, for harmful commands.
 func (w *world) scheduleFalseRequest(liar *machine) {
 	w.scheduleEvent(w.drawDuration(2*time.Second), func() {
-		if w.now >= faultPeriod {
+		if w.now >= w.faultPeriod {
 			return
 		}
 		w.scheduleFalseRequest(liar)

@@ -55,10 +55,10 @@ func (o *operator) loseGroup() {
 	if w.drawEvent(0.5) {
 		o.runBatch(o.drawMoves())
 	}
-	if w.now < faultPeriod/2 && w.drawEvent(0.3) {
+	if w.now < defaultFaultPeriod/2 && w.drawEvent(0.3) {
 		o.leaveOnlyAStaleDonor()
 	} else {
-		o.sleepFor(w.drawDuration(max(faultPeriod-w.now, 0) / 2))
+		o.sleepFor(w.drawDuration(max(defaultFaultPeriod-w.now, 0) / 2))
 	}
 	if w.drawEvent(0.5) {
 		w.counters[counterDestroyedLosses]++
@@ -66,10 +66,10 @@ func (o *operator) loseGroup() {
 		o.sleepFor(w.drawLogDuration(time.Millisecond, 2*time.Second))
 	} else {
 		w.counters[counterRunningLosses]++
-		w.scheduleEvent(w.drawDuration(max(faultPeriod-w.now, 0)), w.destroyLostGroup)
+		w.scheduleEvent(w.drawDuration(max(defaultFaultPeriod-w.now, 0)), w.destroyLostGroup)
 	}
 	o.runBatch(w.planLoss())
-	for w.now < faultPeriod {
+	for w.now < defaultFaultPeriod {
 		o.sleepFor(w.drawLogDuration(50*time.Millisecond, time.Second))
 		o.moveSecrets()
 	}

@@ -63,7 +63,7 @@ func (s forgetfulStorage) Put(table store.Table, _ store.ID, value []byte) error
 // of which it is a spare. It forgets each result, and claims the slot at members of its choice.
 func (w *world) scheduleFalseDemand(liar *machine) {
 	w.scheduleEvent(w.drawDuration(time.Second), func() {
-		if w.now >= faultPeriod+2*time.Second {
+		if w.now >= w.faultPeriod+2*time.Second {
 			return
 		}
 		w.scheduleFalseDemand(liar)

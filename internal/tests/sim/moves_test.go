@@ -61,7 +61,7 @@ func (w *world) startOperator() {
 		if o.sleepFor(w.drawDuration(2 * time.Second)); w.lostGroup != nil {
 			o.loseGroup()
 		}
-		for ; w.now < faultPeriod; o.sleepFor(w.drawLogDuration(time.Millisecond, time.Second)) {
+		for ; w.now < w.faultPeriod; o.sleepFor(w.drawLogDuration(time.Millisecond, time.Second)) {
 			o.runBatch(o.drawMoves())
 		}
 		o.recordStep()
@@ -211,7 +211,7 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 		outcome, err := o.dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name, WriteID: value.WriteID, IsBeforeMove: true})
 		w.logEvent("refresh of %s before its move: %q, error %v", path.name, outcome, err)
 	}
-	if write := w.checker.writes[value.WriteID]; w.now > faultPeriod && path.chosen.State.HasWrite(write.id) && (write.isBeyondRepair() || w.hasCycle(path, value)) {
+	if write := w.checker.writes[value.WriteID]; w.now > w.faultPeriod && path.chosen.State.HasWrite(write.id) && (write.isBeyondRepair() || w.hasCycle(path, value)) {
 		// The simulation has no rebuild, so a new version replaces a write that needs one, and a destroy ends it.
 		kind, version := history.Put, uint64(0)
 		if w.hasHistory() && path.knownVersion > value.Version {
@@ -223,7 +223,7 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	}
 	down := w.drawMembers(drawElement(w, []int{0, 0, 1, 3}))
 	isAvailable := func(node placement.NodeID) bool {
-		return o.isReachable(node) && (w.now > faultPeriod || !down.Contains(node.Member))
+		return o.isReachable(node) && (w.now > w.faultPeriod || !down.Contains(node.Member))
 	}
 	if command, _ = register.AddSpares(path.key, value, command, isAvailable); command.Kind != register.CommandMove {
 		command = register.Command{Kind: register.CommandFence}

@@ -37,7 +37,7 @@ func (w *world) startDealer(host hostIndex) {
 	}
 	dealer := e.newDealer()
 	e.startTask(func() {
-		for e.sleepFor(w.drawDuration(w.thinkTime)); w.now < faultPeriod; e.sleepFor(w.drawDuration(w.thinkTime)) {
+		for e.sleepFor(w.drawDuration(w.thinkTime)); w.now < w.faultPeriod; e.sleepFor(w.drawDuration(w.thinkTime)) {
 			if deathCountdown = 0; w.drawEvent(w.deathRate) {
 				// A refresh sends 28 requests in each of 3 exchanges, and one command.
 				deathCountdown = 1 + w.random.IntN(90)

@@ -23,6 +23,8 @@ const (
 	regionSeedCount     = 100_000
 
 	regionSiteCount = 6
+	// regionFaultPeriod has room for several suspensions.
+	regionFaultPeriod = 3 * defaultFaultPeriod
 
 	counterRegionFaults     counter = "outages of a region or two sites"
 	counterPairCommits      counter = "commits of a pair"
@@ -82,13 +84,17 @@ func (w *world) getHighestState() *suspension.State {
 
 // scheduleRegionFaults adds consecutive outages to the random faults. Most of them hit two groups of the first path.
 func (w *world) scheduleRegionFaults() {
-	if w.hasRegionGoal() && w.drawEvent(0.9) {
-		w.runUntil(time.Second, func() bool { return w.getHighestState().Phase == suspension.PhaseClosed })
+	if w.drawEvent(0.7) {
+		// Frequent losses and delays leave few suspensions that open and close.
+		w.lossRate, w.delayRate, w.voteInterruptionRate = w.lossRate/10, w.delayRate/10, w.voteInterruptionRate/10
 	}
-	for startAt := w.drawDuration(500 * time.Millisecond); w.now+startAt < faultPeriod; {
-		duration := min(700*time.Millisecond+w.drawDuration(2500*time.Millisecond), faultPeriod+time.Second-w.now-startAt)
+	if w.hasRegionGoal() && w.drawEvent(0.9) {
+		w.runUntil(3*time.Second, func() bool { return w.getHighestState().Phase == suspension.PhaseClosed })
+	}
+	for startAt := w.drawDuration(500 * time.Millisecond); w.now+startAt < w.faultPeriod; {
+		duration := min(time.Second+w.drawDuration(5*time.Second), w.faultPeriod+time.Second-w.now-startAt)
 		w.scheduleEvent(startAt, func() { w.failTwoSites(duration) })
-		startAt += duration + w.drawLogDuration(20*time.Millisecond, 1500*time.Millisecond)
+		startAt += duration + w.drawLogDuration(20*time.Millisecond, 4*time.Second)
 	}
 }
 
@@ -117,7 +123,7 @@ func (w *world) failTwoSites(duration time.Duration) {
 			if w.getHighestState().Sites != 0 {
 				w.counters[counterPairSiteRestarts]++
 			}
-			if w.now < faultPeriod {
+			if w.now < w.faultPeriod {
 				w.loseDisks(w.listMachines(groups[2], placement.AllMembers), w.drawDuration(10*time.Millisecond))
 			}
 		})

@@ -63,7 +63,7 @@ func startFaultlessWorld(t *testing.T, seed uint64) (w *world, workers []*endpoi
 	for index := range clientCount {
 		clients = append(clients, &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines) + index))})
 	}
-	w.runFor(faultPeriod)
+	w.runFor(defaultFaultPeriod)
 	return w, workers, clients
 }
 

@@ -15,7 +15,7 @@ const (
 
 // drawSlowDuration returns a duration in which a coordinator sees enough late replies to avoid their sender.
 func (w *world) drawSlowDuration() time.Duration {
-	return max(w.drawFaultDuration(), w.drawDuration(faultPeriod+time.Second-w.now))
+	return max(w.drawFaultDuration(), w.drawDuration(w.faultPeriod+time.Second-w.now))
 }
 
 func (w *world) slowMembers() {

@@ -17,7 +17,7 @@ const (
 	// no worker runs until workerlessPeriod has passed.
 	firstWorkerlessOffset = firstMoveSeed / 2
 	workerlessSeedCount   = 100_000
-	workerlessPeriod      = faultPeriod + 2*time.Second
+	workerlessPeriod      = defaultFaultPeriod + 2*time.Second
 
 	counterLearnedCommits counter = "commits that a node learned from votes"
 	counterClientPauses   counter = "client pauses"
@@ -53,7 +53,7 @@ func (w *world) handleLearnedCommit(path string, proposal *register.Proposal) {
 func (w *world) scheduleWorkerlessFaults() {
 	w.scheduleEvent(workerlessPeriod, w.startWorkers)
 	for range 8 {
-		w.scheduleEvent(w.drawDuration(faultPeriod), func() {
+		w.scheduleEvent(w.drawDuration(defaultFaultPeriod), func() {
 			process := drawElement(w, slices.Concat(w.clients, w.dealers))
 			process.pausedUntil = max(process.pausedUntil, w.now+w.drawFaultDuration())
 			w.counters[counterClientPauses]++

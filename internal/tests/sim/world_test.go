@@ -25,9 +25,9 @@ const (
 	// rangeCount is the number of key ranges in use. The cluster map lists only
 	// these, which makes catch-up cheap, and the paths are chosen to fall into them.
 	rangeCount = 8
-	// faultPeriod is the virtual time in which faults and operations start.
-	faultPeriod       = 6 * time.Second
-	maxOperationCount = 120
+	// defaultFaultPeriod is the virtual time in which faults and operations start.
+	defaultFaultPeriod = 6 * time.Second
+	maxOperationCount  = 120
 	// returnTimeout is the virtual time in which the operations of the fault period must return.
 	returnTimeout = time.Minute
 	// membershipPeriod is the distance between seeds that run the production
@@ -118,6 +118,7 @@ type world struct {
 	destroyedGroups      []placement.GroupID
 	isDetectionScheduled bool
 	holdsNextCommit      bool
+	faultPeriod          time.Duration
 	operationCount       int
 	lastActiveTerm       placement.Term
 	traceDigest          uint64
@@ -188,7 +189,7 @@ func runSeed(options runOptions) (result runResult) {
 	if !options.hasRegions() || w.drawEvent(0.6) {
 		w.scheduleFaults()
 	}
-	w.runFor(faultPeriod - w.now)
+	w.runFor(w.faultPeriod - w.now)
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
 	w.checkOperationsReturn()
@@ -228,7 +229,7 @@ func (w *world) startNodes() {
 		m.startNode(true)
 	}
 	// The cluster exists once its disks are initialized.
-	w.runUntil(faultPeriod, func() bool {
+	w.runUntil(w.faultPeriod, func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.life.replica.IsReady() })
 	})
 }
@@ -246,6 +247,9 @@ func (w *world) stopTasks() {
 
 func newWorld(options runOptions) *world {
 	w := &world{runOptions: options, counters: map[counter]int{}, highestProposed: map[string]register.Ballot{}}
+	if w.faultPeriod = defaultFaultPeriod; options.hasRegions() {
+		w.faultPeriod = regionFaultPeriod
+	}
 	w.entropy = rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, options.seed)))
 	w.random = rand.New(rand.NewPCG(w.entropy.Uint64(), w.entropy.Uint64()))
 	w.checker = checker{world: w, writes: map[sharing.WriteID]*writeRecord{}, proposals: map[register.Ballot]*register.State{}}
