@@ -82,6 +82,7 @@ func formatTotals(report *status.Report) string {
 		fmt.Fprintf(&text, "secrets: about %d\n", *report.SecretCount)
 	}
 	text.WriteString(report.DescribeShares() + "\n" + report.DescribeSpares() + "\n")
+	text.WriteString(report.Failover.Description)
 	if report.OverexposedWriteCount > 0 {
 		text.WriteString(report.DescribeExposure() + "\n")
 	}

@@ -55,7 +55,7 @@ func (n *node) getStatus() *status.Node {
 	if n.signedSet != nil {
 		report.SignedSet = n.signedSet.GetState()
 	}
-	report.RecoveryGap = n.catchUp.GetEvidenceGap()
+	report.RecoveryGap, report.Suspension = n.catchUp.GetEvidenceGap(), n.suspensions.GetReplica().Register
 	report.Resources = n.resources.readResources(n.pool.GetCredentials())
 	for missingCount, stripeCount := range repairs.CountsByMissingShares {
 		if stripeCount > 0 {

@@ -5,6 +5,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 )
 
@@ -144,7 +145,8 @@ type Node struct {
 	LostStripeCount   uint64 `json:"stripes_in_removed_groups,omitempty"`
 	MaxLostGroupCount uint8  `json:"-"`
 	// Handoffs lists where the stripes of the node's group are that it does not hold.
-	Handoffs []Handoff `json:"-"`
+	Handoffs   []Handoff           `json:"-"`
+	Suspension suspension.Register `json:"-"`
 	// SignedSet catches up independently of the records.
 	SignedSet signedset.NodeState `json:"-"`
 	Exposure
@@ -167,6 +169,7 @@ func (n *Node) Code(c *codec.Codec) {
 	c.String(&n.StorageProblem)
 	n.RecoveryGap.Code(c)
 	n.SignedSet.Code(c)
+	n.Suspension.Code(c)
 	codec.List(c, &n.FalseEvidence, (*FalseEvidence).Code)
 	codec.List(c, &n.ClientCertificates, (*Certificate).Code)
 	c.Require(len(n.ClientCertificates) <= MaxClientCertificateCount)

@@ -58,8 +58,11 @@ func (r *Report) evaluateReads() availability {
 		}
 		return results[sources]
 	}
-	weakHandoffs := r.collectWeakHandoffs(capacities)
+	weakHandoffs, permitsRead := r.collectWeakHandoffs(capacities), r.newReadPermission()
 	return combineRanges(r.clusterMap, func(index placement.RangeIndex) availability {
+		if !permitsRead(index) {
+			return availability{}
+		}
 		var sources readSources
 		var handoffs [placement.StripeCount]weakHandoff
 		var lostCount, removedCount int

@@ -28,7 +28,8 @@ type Service struct {
 	// RangesBeyondRegionLimit counts the key ranges that would not outlast the loss of some region.
 	RangesBeyondRegionLimit int `json:"ranges_beyond_region_limit"`
 	// SiteNameProblem names sites or regions of the map that differ only in case or punctuation.
-	SiteNameProblem string `json:"site_name_problem,omitempty"`
+	SiteNameProblem string   `json:"site_name_problem,omitempty"`
+	Failover        Failover `json:"failover"`
 }
 
 // Summary is the first line of the status page and of `sharevault status`, and the problems behind it.
@@ -71,6 +72,7 @@ func (s *Summary) FormatLine() string {
 func (r *Report) Summarize(now time.Time) {
 	r.Service = &Service{
 		SecretCount: r.estimateSecretCount(), RangesBeyondRegionLimit: r.clusterMap.CountRangesBeyondRegionLimit(),
+		Failover: r.describeFailover(),
 	}
 	if err := r.clusterMap.CheckSiteNames(); err != nil {
 		r.SiteNameProblem = err.Error()
@@ -102,7 +104,7 @@ func (r *Report) summarizeReplies(now time.Time) {
 	}
 	problems := slices.Concat(
 		r.listNodeProblems(), r.listGroupProblems(), signedSet.listProblems(), r.listTrustProblems(),
-		routeProblems, r.listServerProblems(now),
+		r.listFailoverProblems(), routeProblems, r.listServerProblems(now),
 	)
 	sortProblems(problems)
 	// The first cause in the nodes takes their state. While they fail requests, the gateways' failures are its effect.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 // sampleKeyCount keys of a range are evaluated if only some groups of a handoff site can store a stripe.
@@ -97,6 +98,7 @@ type writeModel struct {
 	// weakestGroups has the active group with the fewest holders of each site.
 	weakestGroups []placement.GroupID
 	regionLimit   int
+	state         *suspension.State
 }
 
 // evaluateWrites returns what a client can put that reaches the reachable nodes.
@@ -104,7 +106,7 @@ func (r *Report) evaluateWrites() availability {
 	m := writeModel{
 		clusterMap: r.clusterMap, capacities: make([]writeCapacity, len(r.clusterMap.Groups)),
 		quorums:     quorumModel{map[voterCounts]float64{}, map[voterCounts]int{}},
-		regionLimit: getRegionLimit(r.clusterMap),
+		regionLimit: getRegionLimit(r.clusterMap), state: r.getSuspensionState(),
 	}
 	for index := range r.Groups {
 		m.capacities[r.Groups[index].ID] = r.Groups[index].computeWriteCapacity()
@@ -119,7 +121,13 @@ func (r *Report) evaluateWrites() availability {
 			}))
 		}
 	}
-	return combineRanges(r.clusterMap, m.evaluateRange)
+	result := combineRanges(r.clusterMap, m.evaluateRange)
+	isWeak := func(group placement.GroupID) bool { return m.capacities[group].voterCount < placement.WriteMemberCount }
+	if m.state.IsArmed() && m.state.Phase == suspension.PhaseClosed && result.tolerance.SiteCount > 0 &&
+		m.state.Sites|m.state.Topology.SelectSites(r.clusterMap, isWeak) == 0 && r.clusterMap.CheckRegionSurvival() == nil {
+		result.tolerance.SiteCount = placement.SuspendedStripeCount
+	}
+	return result
 }
 
 // getRegionLimit returns the most stripes that a put places in one region.
@@ -215,6 +223,11 @@ func (m *writeModel) evaluateRange(index placement.RangeIndex) availability {
 		counts[stripe] = m.capacities[group].voterCount
 	}
 	result := availability{fraction: m.quorums.getFraction(counts)}
+	report := m.state.CreateRangeReport(m.clusterMap, d.primaries[0], index)
+	pair, canVote := report.GetPair()
+	if pair.Term != 0 || !canVote {
+		result = evaluatePair(pair, counts)
+	}
 	if result.fraction > 0 && !d.canComplete(nil) {
 		storedCount := 0
 		for _, key := range getSampleKeys()[index] {
@@ -222,10 +235,9 @@ func (m *writeModel) evaluateRange(index placement.RangeIndex) availability {
 				storedCount++
 			}
 		}
-		result.fraction *= float64(storedCount) / sampleKeyCount
-		return result
+		return availability{fraction: result.fraction * float64(storedCount) / sampleKeyCount}
 	}
-	if result.fraction < 1 {
+	if result.fraction < 1 || pair.Term != 0 {
 		return result
 	}
 	// A write quorum spans 3 of the 4 sites, so it never tolerates the loss of two.

@@ -1,0 +1,115 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
+)
+
+// Failover is the survival goal of a cluster, and the highest suspension state that two members of a group report.
+type Failover struct {
+	SurvivalGoal placement.SurvivalGoal `json:"survival_goal"`
+	// Description is the result of [placement.Map.DescribeSurvivalGoal].
+	Description string `json:"description"`
+	// IsArmed is true if a gateway can suspend sites.
+	IsArmed        bool     `json:"is_armed"`
+	SuspendedSites []string `json:"suspended_sites"`
+	// Phase is empty without suspended sites.
+	Phase string `json:"phase,omitempty"`
+}
+
+func (r *Report) getSuspensionState() *suspension.State {
+	var witnessed suspension.Register
+	for index := range r.Groups {
+		var registers suspension.GroupRegisters
+		for member, node := range r.Groups[index].Nodes {
+			if node != nil {
+				registers[member] = &node.Suspension
+			}
+		}
+		witnessed.Merge(new(registers.GetWitnessed()))
+	}
+	return &witnessed.State
+}
+
+func (r *Report) describeFailover() Failover {
+	state := r.getSuspensionState()
+	failover := Failover{
+		SurvivalGoal: r.clusterMap.GetSurvivalGoal(), Description: r.clusterMap.DescribeSurvivalGoal(),
+		IsArmed:        state.IsArmed() && state.Phase != suspension.PhaseArming,
+		SuspendedSites: append([]string{}, r.clusterMap.ListSiteNames(state.Sites)...),
+	}
+	if state.Sites != 0 {
+		failover.Phase = state.Phase.String()
+	}
+	return failover
+}
+
+func (r *Report) listFailoverProblems() (problems []Problem) {
+	const gatewayAction = "Wait, with a gateway that has all rights:"
+	state := r.getSuspensionState()
+	if state.Sites != 0 {
+		problems = append(problems, Problem{
+			State: StateDegraded, Text: formatQuantity(state.Sites.Count(), "site") + " suspended",
+			Details: []string{fmt.Sprintf("%s: the suspension is in the phase %s, and ends once they serve and have "+
+				"merged the writes that they missed", strings.Join(r.clusterMap.ListSiteNames(state.Sites), ", "), state.Phase)},
+			Action: gatewayAction, Command: waitCommand, lowersAvailability: state.Phase.IsFenced(),
+		})
+	} else if state.Topology != suspension.PlanTopology(r.clusterMap) || state.Term != 0 && state.Phase == suspension.PhaseArming {
+		problems = append(problems, Problem{
+			State: StateDegraded, Text: fmt.Sprintf("The survival goal %q is not applied to all groups", r.clusterMap.GetSurvivalGoal()),
+			Details: []string{"a gateway applies it once every group has 8 members that serve"},
+			Action:  gatewayAction, Command: waitCommand,
+		})
+	}
+	if err := r.clusterMap.CheckRegionSurvival(); err != nil && r.clusterMap.SurvivalGoal == placement.GoalRegion {
+		problems = append(problems, Problem{
+			State: StateDegraded, Text: "The sites do not suffice for the survival goal \"region\"",
+			Details: strings.Split(err.Error(), "\n"),
+			Action:  "Add sites, or change the goal:", Command: "sharevault map set-survival-goal site",
+		})
+	}
+	return problems
+}
+
+// newReadPermission returns a test of whether the caught-up nodes permit a read of a key range under their states.
+func (r *Report) newReadPermission() func(placement.RangeIndex) bool {
+	if !r.getSuspensionState().IsArmed() {
+		return func(placement.RangeIndex) bool { return true }
+	}
+	var terms suspension.Evidence
+	caughtUp := make([]placement.MemberSet, len(r.clusterMap.Groups))
+	for index := range r.Groups {
+		group := &r.Groups[index]
+		for member := range placement.AllMembers.All() {
+			if node := group.Nodes[member]; node != nil && node.IsCaughtUp {
+				caughtUp[group.ID] = caughtUp[group.ID].Add(member)
+				report := node.Suspension.State.CreateReport(r.clusterMap, group.ID)
+				terms.SetReport(r.clusterMap, placement.NodeID{Group: group.ID, Member: member}, report)
+			}
+		}
+	}
+	return func(index placement.RangeIndex) bool {
+		var voters placement.VoterSet
+		for stripe, group := range r.clusterMap.Ranges[index] {
+			voters[stripe] = caughtUp[group]
+		}
+		return terms.PermitsRead(r.clusterMap.Ranges[index], voters)
+	}
+}
+
+// evaluatePair returns the availability of the write quorum of a key range with two suspended groups.
+func evaluatePair(pair placement.Pair, counts voterCounts) availability {
+	fewestCount := placement.GroupSize
+	for stripe, count := range counts {
+		if !pair.Suspended.Contains(stripe) {
+			fewestCount = min(fewestCount, count)
+		}
+	}
+	if pair.Term == 0 || fewestCount < placement.WriteMemberCount {
+		return availability{}
+	}
+	return availability{fraction: 1, tolerance: Tolerance{NodeCount: fewestCount - placement.WriteMemberCount}}
+}
