@@ -108,7 +108,7 @@ func completeWords(words ...string) cobra.CompletionFunc {
 // completeFaultKinds completes the last element of a comma-separated list.
 func completeFaultKinds(_ *cobra.Command, _ []string, prefix string) (candidates []string, _ cobra.ShellCompDirective) {
 	previous := prefix[:strings.LastIndex(prefix, ",")+1]
-	for _, kind := range campaign.AllFaultKinds {
+	for _, kind := range campaign.ListSelectableFaultKinds() {
 		candidates = append(candidates, previous+string(kind))
 	}
 	return candidates, cobra.ShellCompDirectiveNoFileComp

@@ -90,8 +90,8 @@ func (o *Options) Validate() error {
 		}
 	}
 	for _, kind := range o.FaultKinds {
-		if !slices.Contains(AllFaultKinds, kind) {
-			return fmt.Errorf("unknown fault kind %q, expected one of %v", kind, AllFaultKinds)
+		if !slices.Contains(ListSelectableFaultKinds(), kind) {
+			return fmt.Errorf("unknown fault kind %q, expected one of %v", kind, ListSelectableFaultKinds())
 		}
 	}
 	return o.validateLoad()

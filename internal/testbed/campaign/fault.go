@@ -47,8 +47,9 @@ type Fault struct {
 	// node is the target of a [Rollback] or [Corrupt].
 	node   devcluster.Node
 	limits devcluster.Limits
-	isSite bool
-	nodes  []placement.NodeID
+	// isSite is true for whole sites, which are those of one region if isRegion is true.
+	isSite, isRegion bool
+	nodes            []placement.NodeID
 }
 
 func (f Fault) String() string {

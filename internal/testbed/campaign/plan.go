@@ -35,6 +35,8 @@ type planner struct {
 	kinds      []FaultKind
 	interval   time.Duration
 	destroyed  memberSets
+	// mayBeSuspended is true if the previous round can have left a suspension.
+	mayBeSuspended bool
 }
 
 func newPlanner(clusterMap *placement.Map, options *Options) *planner {
@@ -73,6 +75,7 @@ func (p *planner) drawRound() round {
 			site = p.drawSite()
 		}
 	}
+	next.requiresHealth, p.mayBeSuspended = next.requiresHealth || p.mayBeSuspended, p.maySuspendSites(next.faults)
 	return next
 }
 
@@ -90,6 +93,9 @@ const _ = uint(maxDestroyedMemberCount - maxRoundFaultCount)
 
 func (p *planner) drawFault(site int) Fault {
 	kind := p.kinds[p.random.IntN(len(p.kinds))]
+	if kind == Region {
+		return p.drawRegionFault(site)
+	}
 	groups := p.clusterMap.ListSiteGroups(site)
 	groupIndex := p.random.IntN(len(groups))
 	for p.clusterMap.IsRemoved(groups[groupIndex]) {

@@ -2,6 +2,7 @@ package campaign
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
@@ -21,6 +22,7 @@ type availability struct {
 	// activeSites holds the sites that have a group with working members.
 	activeSites placement.SiteSet
 	hasFaults   bool
+	startedAt   time.Time
 }
 
 func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
@@ -30,6 +32,7 @@ func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
 		workingMembers: make([]placement.MemberSet, len(clusterMap.Groups)),
 		isSiteIsolated: make([]bool, len(clusterMap.Sites)),
 		hasFaults:      len(faults) > 0,
+		startedAt:      time.Now(),
 	}
 	unavailable := memberSets{}
 	for _, fault := range faults {
@@ -38,7 +41,9 @@ func newAvailability(clusterMap *placement.Map, faults []Fault) *availability {
 			unavailable.addNodes(fault.nodes)
 		}
 		if fault.Kind == Partition && fault.isSite {
-			a.isSiteIsolated[clusterMap.GetSite(fault.nodes[0].Group)] = true
+			for _, node := range fault.nodes {
+				a.isSiteIsolated[clusterMap.GetSite(node.Group)] = true
+			}
 		}
 	}
 	for index, group := range slices.Backward(clusterMap.Groups) {
@@ -74,10 +79,14 @@ func (a *availability) hasQuorum(clientSite int, path string, isWrite bool) bool
 	case a.isSiteIsolated[clientSite]:
 		return false
 	case isWrite:
+		// The sites of such a cluster suffice for two handoffs.
+		if layout.Pair = a.findPair(clusterMap, layout.Key); layout.Pair.Term != 0 {
+			return layout.IsWriteQuorum(voters)
+		}
 		failedStripe := slices.Index(voters[:], 0)
 		return layout.IsWriteQuorum(voters) && (failedStripe < 0 || a.hasHandoffSite(clusterMap, &layout, failedStripe))
 	default:
-		return activeCount >= readQuorumGroupCount
+		return activeCount >= readQuorumGroupCount && a.canConfirmReads(clusterMap)
 	}
 }
 
