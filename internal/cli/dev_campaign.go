@@ -49,7 +49,8 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 	addLoadFlags(command, &options.LoadOptions)
 	set.DurationVar(&options.Duration, "duration", time.Minute, "length of the load")
 	set.Float64Var(&options.RefreshRate, "refresh-rate", 25, "share refreshes per second, on the paths of the load; 0 for none")
-	set.StringSliceVar(&kindNames, "faults", allKindNames, "kinds of fault; delay and loss need --netns, and are otherwise left out of the default")
+	set.StringSliceVar(&kindNames, "faults", allKindNames,
+		"kinds of fault, and region, which is no default; delay and loss need --netns, and are otherwise left out")
 	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain), string(campaign.Lose)}, "operator tasks that run beside the faults, of grow, rebuild, drain and lose; empty for none")
 	set.DurationVar(&options.RoundInterval, "interval", 6*time.Second, "mean time between rounds of one or two faults")
 	set.BoolVar(&isJSON, "json", false, "print the report, with every fault, as JSON")
