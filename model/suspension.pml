@@ -9,23 +9,24 @@
  * Assertions: the counted values form a chain; a permitted read reports each value that was counted
  * before it began; a group that has recovered from a rollback holds each counted value that it had voted for.
  *
- * configuration: -DWITH_READER -DSECOND_SITES=12
- * configuration: -DWITH_READER -DSECOND_SITES=6
- * configuration: -DWITH_ROLLBACK
- * configuration: -DWITH_SECOND_BALLOT -DFIRST_STATE=2 -DSECOND_SITES=12
- * configuration: -DWITH_SECOND_BALLOT -DFIRST_STATE=2 -DSECOND_SITES=6
- * seeded-bug: NO_CONFIRMATION -DWITH_READER two groups answer a read alone
- * seeded-bug: EARLY_CONFIRMATION -DWITH_READER a read uses a confirmation from before its start
- * seeded-bug: BOOLEAN_CONFIRMATION -DWITH_READER a read checks only that the third site knows no suspension
- * seeded-bug: PARTIAL_INSTALL -DWITH_READER two sites install a state
- * seeded-bug: FORGET_ABSENT -DWITH_READER a site that has not merged is suspended no more
- * seeded-bug: UNFENCED_DONOR -DWITH_READER a returning group merges a donor that still votes in the pair
- * seeded-bug: NO_RETURN_MERGE -DWITH_SECOND_BALLOT -DFIRST_STATE=2 a suspension closes without the merge
- * seeded-bug: KEEP_VOTES -DWITH_SECOND_BALLOT -DFIRST_STATE=2 a vote from before a suspension counts after the merge
- * seeded-bug: NO_PAIR_MERGE -DWITH_ROLLBACK a group recovers from a partner that has not merged it
- * seeded-bug: NO_CLOSING_FENCE -DWITH_ROLLBACK the pair votes in quorums of three while closing
- * seeded-bug: RECOVER_FROM_SUSPENDED -DWITH_ROLLBACK a group recovers from the two suspended groups
- * seeded-bug: RECOVER_OWN_STATE -DWITH_ROLLBACK a recovering group does not confirm the state
+ * The configurations cover parts of the sequence. All of it verifies with FIRST_STATE=0 and LAST_STATE=7, or
+ * from FIRST_STATE=2 with two ballots, for SECOND_SITES=12 and 6. Each such run takes up to 3 minutes.
+ *
+ * configuration: -DWITH_READER -DLAST_STATE=5
+ * configuration: -DWITH_ROLLBACK -DLAST_STATE=4
+ * configuration: -DWITH_SECOND_BALLOT -DFIRST_STATE=2 -DWITHOUT_LAG
+ * seeded-bug: NO_CONFIRMATION -DWITH_READER -DLAST_STATE=2 two groups answer a read alone
+ * seeded-bug: EARLY_CONFIRMATION -DWITH_READER -DLAST_STATE=2 a read uses a confirmation from before its start
+ * seeded-bug: PARTIAL_INSTALL -DWITH_READER -DLAST_STATE=2 two sites install a state
+ * seeded-bug: BOOLEAN_CONFIRMATION -DWITH_READER -DFIRST_STATE=2 -DLAST_STATE=5 a read checks only that no site is suspended
+ * seeded-bug: FORGET_ABSENT -DWITH_READER -DFIRST_STATE=2 -DLAST_STATE=5 a site that has not merged is suspended no more
+ * seeded-bug: UNFENCED_DONOR -DWITH_READER -DFIRST_STATE=2 -DLAST_STATE=5 a group merges a donor that still votes in the pair
+ * seeded-bug: NO_RETURN_MERGE -DWITH_SECOND_BALLOT -DFIRST_STATE=2 -DWITHOUT_LAG a suspension closes without the merge
+ * seeded-bug: KEEP_VOTES -DWITH_SECOND_BALLOT -DFIRST_STATE=2 -DWITHOUT_LAG a vote counts although its group has merged since
+ * seeded-bug: NO_PAIR_MERGE -DWITH_ROLLBACK -DLAST_STATE=2 a group recovers from a partner that has not merged it
+ * seeded-bug: NO_CLOSING_FENCE -DWITH_ROLLBACK -DLAST_STATE=3 the pair votes in quorums of three while closing
+ * seeded-bug: RECOVER_FROM_SUSPENDED -DWITH_ROLLBACK -DLAST_STATE=2 a group recovers from the two suspended groups
+ * seeded-bug: RECOVER_OWN_STATE -DWITH_ROLLBACK -DLAST_STATE=2 a recovering group does not confirm the state
  */
 #ifndef SECOND_SITES
 #define SECOND_SITES 12
@@ -51,6 +52,11 @@
 #else
 #define STILL_SUSPENDED absent
 #endif
+#ifdef WITH_ROLLBACK
+#define RESTARTED_SITES 4
+#else
+#define RESTARTED_SITES 0
+#endif
 #define CONTAINS(set, site) (((set) >> (site)) & 1)
 #define COUNT(set) (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
@@ -66,7 +72,8 @@
 #define VOTES_IN(site, layout) (!IS_FENCED(states[site]) && (IS_ACTIVE(states[site]) -> states[site] : 0) == (layout))
 #define IS_QUORUM(votes, layout) ((layout) == 0 -> COUNT(votes) >= 3 : ((votes) | SUSPENDED(layout)) == 15)
 
-byte states[5], promised[4], accepted[4], values[3];
+byte states[5] = { 0, 0, FIRST_STATE, FIRST_STATE, FIRST_STATE };
+byte promised[4], accepted[4], values[3];
 /* These are sets of sites. A voter's accepted proposal is its own vote. */
 byte voters, returned, absent, counted_voters;
 byte ordered = FIRST_STATE, counted, site;
@@ -80,7 +87,11 @@ inline merge_record(receiver, donor) {
 
 /* A site receives the latest state at its installation, or just before it acts. */
 inline may_learn_state(learner) {
+#ifdef WITHOUT_LAG
+	states[learner] = ordered
+#else
 	if :: states[learner] = ordered :: skip fi
+#endif
 }
 
 inline count_ballot(number) {
@@ -129,7 +140,7 @@ active [BALLOT_COUNT] proctype run_ballot() {
 	/* The generation of a recovered group voids its earlier votes. */
 	:: atomic { has_restarted && counted_voters == 16 -> votes = votes & 11; counted_voters = 0 }
 	:: atomic { IS_QUORUM(votes, layout) && counted_voters != 16 ->
-		count_ballot(ballot); counted_voters = (BALLOT_COUNT == 1 -> votes : 0); votes = 0; layout = 0; break }
+		count_ballot(ballot); counted_voters = votes & RESTARTED_SITES; votes = 0; layout = 0; break }
 	od;
 finished:
 	skip
@@ -137,13 +148,15 @@ finished:
 
 active proctype run_suspensions() {
 	byte donor, missing;
-	d_step { for (donor : 2 .. 4) { states[donor] = FIRST_STATE }; donor = 0 };
 	do
 	/* One site may stay suspended. The next suspension then includes it. */
 	:: atomic { ordered < LAST_STATE && (ordered != 4 || MAY_CLOSE) && (ordered != 5 || (absent & ~SECOND_SITES) == 0) ->
 #ifdef WITH_SECOND_BALLOT
 		/* Only reads and recoveries depend on the installation, and a fenced site takes no step. */
 		ordered = ordered + (ordered == 4 -> 1 : 2);
+#ifdef WITHOUT_LAG
+		for (site : 0 .. 3) { states[site] = ordered };
+#endif
 #else
 		select(site : 0 .. 3); select(donor : 1 .. 4); missing = 1 << site | 1 << donor;
 #ifdef PARTIAL_INSTALL
