@@ -2,7 +2,6 @@
 package failover
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -26,6 +25,8 @@ type Store struct {
 
 	mutex         sync.Mutex
 	requiredUntil time.Time
+	// synced is known to be durable.
+	synced suspension.Register
 	// reports holds the highest register that each node has reported.
 	reports map[placement.GroupID]*suspension.GroupRegisters
 }
@@ -63,29 +64,40 @@ func (s *Store) GetReplica() *suspension.Replica { return s.replica.Load() }
 // GetState returns the present state, which the caller must not modify.
 func (s *Store) GetState() *suspension.State { return &s.replica.Load().State }
 
-// mergeLocked takes effect before the register is durable. Votes and donors sync before they reply.
+// mergeLocked takes effect before the register is durable. A node that loses it catches up first.
 func (s *Store) mergeLocked(other *suspension.Register) error {
 	next := *s.GetReplica()
 	if !next.Merge(other) {
 		return nil
 	}
 	if err := s.save(codec.Encode(&storedRegister{formatVersion, next.Register})); err != nil {
-		return errors.Join(errors.New("save the suspension state"), err)
+		return fmt.Errorf("save the suspension state: %w", err)
 	}
 	s.replica.Store(&next)
 	return nil
 }
 
-// HandleRequest merges request. The caller completes the result, and sends it once the storage has synced.
-func (s *Store) HandleRequest(request *suspension.Request) (*suspension.Status, error) {
+// HandleRequest merges request, and returns a status that the caller completes. Unless request is a query, it calls
+// syncStorage if the register of that status may not be durable.
+func (s *Store) HandleRequest(request *suspension.Request, syncStorage func() error) (*suspension.Status, error) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	now := s.runtime.GetTime()
 	if until := now.Add(time.Duration(request.RequiredMilliseconds) * time.Millisecond); until.After(s.requiredUntil) {
 		s.requiredUntil = until
 	}
 	err := s.mergeLocked(&request.Register)
-	return &suspension.Status{Replica: *s.GetReplica(), IsRequired: now.Before(s.requiredUntil)}, err
+	status := &suspension.Status{Replica: *s.GetReplica(), IsRequired: now.Before(s.requiredUntil)}
+	needsSync := request.Promise != 0 && status.Register != s.synced
+	s.mutex.Unlock()
+	if err != nil || !needsSync {
+		return status, err
+	}
+	if err = syncStorage(); err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.synced.Merge(&status.Register)
+	}
+	return status, err
 }
 
 // AddReport records the register of another node, and merges what two members of its group have reported.
