@@ -22,8 +22,12 @@ import (
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
 )
 
-// failoverTarget is the virtual time after an outage within which all writes must succeed.
-const failoverTarget = 15 * time.Second
+const (
+	// failoverTarget is the virtual time after an outage within which all writes must succeed.
+	failoverTarget = 15 * time.Second
+	// recoveryTimeout is below the default, because each virtual second of 60 nodes costs CPU time.
+	recoveryTimeout = 2 * time.Second
+)
 
 // failoverCluster has 3 regions of 2 sites, and a gateway's client and workers in each region.
 type failoverCluster struct {
@@ -42,7 +46,9 @@ func runFailoverCluster(t *testing.T, goal placement.SurvivalGoal, test func(*te
 			registerCleanup(t, delegation.StartWorker(opened))
 			ctx, cancel := context.WithCancel(context.Background())
 			tasks := timing.NewTaskGroup(timing.System)
-			tasks.StartTask(func() { opened.RunFailoverWorker(ctx, slog.New(slog.DiscardHandler)) })
+			worker := opened.NewFailoverWorker(slog.New(slog.DiscardHandler))
+			worker.Timeouts.Recovery = recoveryTimeout
+			tasks.StartTask(func() { worker.Run(ctx) })
 			registerCleanup(t, func() {
 				cancel()
 				tasks.WaitForTasks()
@@ -163,7 +169,13 @@ func TestEachRegionFailsOverInTurn(t *testing.T) {
 				}
 				return nil
 			})
-			c.setPartitions()
+			if c.setPartitions(); region == 0 {
+				t.Log("the region flaps")
+				c.isolateSites(sites...)
+				secrets = secrets.generateNextVersions()
+				c.writeSecrets(outside, secrets)
+				c.setPartitions()
+			}
 			waitUntil(t, "the region reads again", func() error {
 				if _, err := inside.Get(t.Context(), stale.listPaths()[0]); errors.Is(err, client.ErrUnavailable) {
 					return err
@@ -174,99 +186,50 @@ func TestEachRegionFailsOverInTurn(t *testing.T) {
 			c.waitForState(suspension.PhaseClosed)
 		}
 		c.waitUntilSettled(secrets)
+		c.verifyAudit()
 	})
 }
 
-func TestTwoSitesFailOverWhileARackDies(t *testing.T) {
+func TestSitesFailRestartAndReturnDuringAFailover(t *testing.T) {
 	runFailoverCluster(t, placement.GoalRegion, func(t *testing.T, c *failoverCluster) {
 		secrets := c.createSecrets("accounts", 16, smallSecretSize)
-		rollBackDisks := c.copyDisks(listSitesNodes(1, 2)...)
-		secrets = secrets.generateNextVersions()
-		c.writeSecrets(c.client, secrets)
-		load := c.startLoad(c.regionClients[0], c.regionClients[2])
+		writeNextVersions := func() {
+			secrets = secrets.generateNextVersions()
+			c.writeSecrets(c.client, secrets)
+			c.verifySecrets(c.client, secrets)
+		}
+		rollBackSuspended, rollBackSurvivor := c.copyDisks(listSitesNodes(1, 2)...), c.copyDisks(listSiteNodes(3)...)
+		writeNextVersions()
+
+		t.Log("two sites of different regions fail, and then a rack")
 		c.killNodes(listSitesNodes(1, 2)...)
 		c.waitForState(suspension.PhaseActive, 1, 2)
-		rack := []placement.NodeID{{Group: 0, Member: 3}, {Group: 4, Member: 3}}
-		c.destroyNodes(rack...)
-		load.waitForProgress()
-		load.verifyHistories(secrets)
-		secrets = secrets.generateNextVersions()
-		c.writeSecrets(c.client, secrets)
+		rack := placement.NodeID{Group: 0, Member: 3}
+		c.destroyNodes(rack)
+		writeNextVersions()
+		report := c.getReport()
+		report.Summarize(time.Now())
+		require.Equal(t, []string{"site1", "site2"}, report.Failover.SuspendedSites)
+		require.InDelta(t, 1, *report.WritableFraction, 0)
 
-		rollBackDisks()
-		c.startNodes(slices.Concat(rack, listSitesNodes(1, 2))...)
-		c.verifySecrets(c.client, secrets)
-		c.waitForState(suspension.PhaseClosed)
-		c.waitUntilSettled(secrets)
-
-		// The returned sites are now a pair.
-		c.killNodes(listSitesNodes(4, 5)...)
-		c.verifySecrets(c.client, secrets)
-		c.waitForState(suspension.PhaseActive, 4, 5)
-		secrets = secrets.generateNextVersions()
-		c.writeOnce(c.regionClients[0], secrets)
-		c.verifySecrets(c.client, secrets)
-	})
-}
-
-func TestSiteWithOldDisksRecoversDuringARegionOutage(t *testing.T) {
-	runFailoverCluster(t, placement.GoalRegion, func(_ *testing.T, c *failoverCluster) {
-		secrets := c.createSecrets("accounts", 24, smallSecretSize)
-		rollBackDisks := c.copyDisks(listSiteNodes(2)...)
-		c.killNodes(listSitesNodes(0, 1)...)
-		c.waitForState(suspension.PhaseActive, 0, 1)
+		t.Log("a further site restarts with old disks")
 		c.waitForPairMerges()
-		c.killNodes(listSiteNodes(2)...)
-		c.startNodes(listSiteNodes(2)...)
-		secrets = secrets.generateNextVersions()
+		rollBackSurvivor()
+		c.startNodes(listSiteNodes(3)...)
 		c.waitForPairMerges()
-		c.writeSecrets(c.client, secrets)
-
-		c.killNodes(listSiteNodes(2)...)
-		rollBackDisks()
-		c.startNodes(listSiteNodes(2)...)
-		c.waitForPairMerges()
-		c.verifySecrets(c.client, secrets)
 		secrets = secrets.generateNextVersions()
 		c.writeSecrets(c.client, secrets)
 		c.verifySecrets(c.client, secrets)
-	})
-}
 
-func TestFlappingRegionStaysLinearizable(t *testing.T) {
-	runFailoverCluster(t, placement.GoalRegion, func(_ *testing.T, c *failoverCluster) {
-		secrets := secretSet{}
-		load := c.startLoad(c.regionClients[0], c.regionClients[1])
-		for _, phase := range []suspension.Phase{suspension.PhaseActive, suspension.PhaseClosed} {
-			c.isolateSites(0, 1)
-			c.waitForState(suspension.PhaseActive, 0, 1)
-			load.waitForProgress()
-			if c.setPartitions(); phase == suspension.PhaseClosed {
-				c.waitForState(phase)
-			}
-			load.waitForProgress()
-		}
-		load.verifyHistories(secrets)
-		c.waitUntilSettled(secrets)
-	})
-}
-
-func TestOneSiteStaysSuspendedUntilItReturns(t *testing.T) {
-	runFailoverCluster(t, placement.GoalRegion, func(_ *testing.T, c *failoverCluster) {
-		secrets := c.createSecrets("accounts", 16, smallSecretSize)
-		c.killNodes(listSitesNodes(0, 1)...)
-		c.waitForState(suspension.PhaseActive, 0, 1)
-		secrets = secrets.generateNextVersions()
-		c.writeOnce(c.client, secrets)
-		c.startNodes(listSiteNodes(0)...)
-		c.waitForState(suspension.PhaseClosed, 1)
-
+		t.Log("one of the two returns with old disks, and another fails")
+		rollBackSuspended()
+		c.startNodes(append(listSiteNodes(1), rack)...)
+		c.waitForState(suspension.PhaseClosed, 2)
 		c.killNodes(listSiteNodes(4)...)
-		c.waitForState(suspension.PhaseActive, 1, 4)
-		c.verifySecrets(c.client, secrets)
-		secrets = secrets.generateNextVersions()
-		c.writeOnce(c.client, secrets)
-		c.startNodes(listSitesNodes(1, 4)...)
+		c.waitForState(suspension.PhaseActive, 2, 4)
+		writeNextVersions()
+
+		c.startNodes(listSitesNodes(2, 4)...)
 		c.waitForState(suspension.PhaseClosed)
 		c.waitUntilSettled(secrets)
 	})
