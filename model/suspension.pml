@@ -209,7 +209,11 @@ active proctype run_read() {
 	:: atomic { !(replies & 2) -> may_learn_state(second); replies = replies | 2; second_state = states[second];
 		has_write = has_write || accepted[second] }
 	:: atomic { !(replies & 4) -> select(site : 0 .. 4);
-		if :: site != first && site != second -> replies = replies | 4; third_state = states[site] :: else fi; site = 0 }
+		if
+		:: site != first && site != second -> replies = replies | 4;
+			if :: third_state = states[site] :: third_state = ordered fi
+		:: else
+		fi; site = 0 }
 	:: d_step { has_write -> replies = 0; first = 0; second = 0; first_state = 0; second_state = 0; third_state = 0 }; break
 	:: d_step { replies == 7 && !has_write -> term = TERM(MAX(third_state, MAX(first_state, second_state)));
 #ifdef BOOLEAN_CONFIRMATION
