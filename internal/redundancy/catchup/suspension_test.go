@@ -1,0 +1,82 @@
+package catchup
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
+)
+
+// newSuspensionFixture returns 3 regions of 2 groups, of which the first two are suspended. Key range 0 has the
+// groups 0 to 3.
+func newSuspensionFixture(t *testing.T) (*placement.Map, *suspension.State) {
+	t.Helper()
+	sites, groups := make([]placement.Site, 6), make([]placement.Group, 6)
+	for index := range sites {
+		sites[index], groups[index].Site = placement.Site{Name: fmt.Sprint(index), Region: fmt.Sprint(index / 2)}, index
+	}
+	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
+	require.NoError(t, err)
+	require.NoError(t, clusterMap.SetSurvivalGoal(placement.GoalRegion))
+	clusterMap.Ranges[0] = [placement.StripeCount]placement.GroupID{0, 1, 2, 3}
+	return clusterMap, &suspension.State{
+		Term: 2, Phase: suspension.PhaseActive, Sites: 0b11, TopologyTerm: 1, Topology: suspension.PlanTopology(clusterMap),
+	}
+}
+
+// createGroupEvidence has a letter for each group: c is current, r has restarted, and - is absent.
+func createGroupEvidence(groups string, replica suspension.Replica) []groupEvidence {
+	evidence := make([]groupEvidence, len(groups))
+	for group, letter := range groups {
+		for member := range placement.AllMembers.All() {
+			if letter != '-' {
+				evidence[group].addDonor(member, DonorStatus{IsComplete: true, IsReady: letter == 'c', Suspension: replica})
+			}
+		}
+	}
+	return evidence
+}
+
+func TestRecoveryLearnsTheStateOutsideEachTolerableSet(t *testing.T) {
+	clusterMap, state := newSuspensionFixture(t)
+	for groups, expectedGroups := range map[string][]placement.GroupID{
+		"--rccc": nil, "rrrrrr": nil, "rrrrr-": nil, "ccr---": {3, 4, 5}, "--rcc-": {0, 1, 5}, "--rrrr": {0, 1},
+	} {
+		gap := findStateGap(clusterMap, state, createGroupEvidence(groups, suspension.Replica{}))
+		require.Equal(t, expectedGroups, gap.AbsentGroups, groups)
+	}
+}
+
+func TestSuspendedGroupsRestoreNoGroupOfTheirPair(t *testing.T) {
+	clusterMap, _ := newSuspensionFixture(t)
+	evidence := createGroupEvidence("ccr-cc", suspension.Replica{})
+	require.Zero(t, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0, evidence))
+	require.Equal(t, []placement.GroupID{3}, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0b11, evidence).AbsentGroups)
+}
+
+func TestPartnerRestoresAGroupOnlyAfterItsMergeInTheActiveTerm(t *testing.T) {
+	clusterMap, active := newSuspensionFixture(t)
+	closing := *active
+	closing.Term, closing.Phase = 3, suspension.PhaseClosing
+	testCases := []struct {
+		name, groups string
+		state        *suspension.State
+		mergedTerm   placement.Term
+		expected     bool
+	}{
+		{"merged", "--rccc", active, 2, true},
+		{"merged in an earlier term", "--rccc", active, 1, false},
+		{"both have restarted", "--rrcc", active, 2, false},
+		{"closing", "--rccc", &closing, 3, false},
+	}
+	for _, testCase := range testCases {
+		replica := suspension.Replica{
+			Register: suspension.Register{State: *testCase.state}, Merged: suspension.MergeMark{Term: testCase.mergedTerm},
+		}
+		actual := isRestoredByPartner(clusterMap, testCase.state, 0, 2, createGroupEvidence(testCase.groups, replica))
+		require.Equal(t, testCase.expected, actual, testCase.name)
+	}
+}
