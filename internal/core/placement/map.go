@@ -83,9 +83,8 @@ type Map struct {
 	Published *Extent `json:"published,omitempty"`
 	// Signature is nil at version 0.
 	Signature *Signature `json:"signature,omitempty"`
-
-	// suspension is nil except in a result of [Map.WithSuspension].
-	suspension *activeSuspension
+	// Suspension is nil except in a result of [Map.WithSuspension].
+	Suspension *ActiveSuspension `json:"-"`
 }
 
 // Extent is a prefix of the sites and groups of a [Map].

@@ -131,8 +131,8 @@ type Pair struct {
 	Suspended StripeSet
 }
 
-// activeSuspension is an estimate of a process, and no part of the cluster map. Votes count only if they confirm it.
-type activeSuspension struct {
+// ActiveSuspension is an estimate of a process, and no part of the cluster map. Votes count only if they confirm it.
+type ActiveSuspension struct {
 	term   Term
 	groups GroupSet
 }
@@ -140,17 +140,17 @@ type activeSuspension struct {
 // WithSuspension returns a copy of m whose layouts have the pairs that the suspension of groups in term leaves.
 func (m *Map) WithSuspension(term Term, groups GroupSet) *Map {
 	derived := *m
-	derived.suspension = &activeSuspension{term: term, groups: groups}
+	derived.Suspension = &ActiveSuspension{term: term, groups: groups}
 	return &derived
 }
 
 // GetPair returns the pair of a key range under the arguments of [Map.WithSuspension].
 func (m *Map) GetPair(index RangeIndex) Pair {
-	if m.suspension == nil {
+	if m.Suspension == nil {
 		return Pair{}
 	}
-	if stripes := m.suspension.groups.SelectStripes(m.Ranges[index]); stripes.Count() == SuspendedStripeCount {
-		return Pair{Term: m.suspension.term, Suspended: stripes}
+	if stripes := m.Suspension.groups.SelectStripes(m.Ranges[index]); stripes.Count() == SuspendedStripeCount {
+		return Pair{Term: m.Suspension.term, Suspended: stripes}
 	}
 	return Pair{}
 }

@@ -34,9 +34,15 @@ func (s *Service) confirmState(ctx context.Context, clusterMap *placement.Map) (
 		return state, EvidenceGap{}
 	}
 	evidence := make([]groupEvidence, len(clusterMap.Groups))
-	s.RunAll(len(evidence), func(index int) {
-		if group := placement.GroupID(index); !clusterMap.IsRemoved(group) {
-			evidence[group] = s.pullStatuses(ctx, group, placement.AllMembers)
+	s.RunAll(len(clusterMap.Sites), func(site int) {
+		for _, group := range clusterMap.ListSiteGroups(site) {
+			if !clusterMap.IsRemoved(group) {
+				evidence[group] = s.pullStatuses(ctx, group, placement.AllMembers)
+			}
+			// Each group of a site holds a state that is installed there.
+			if evidence[group].isCurrent(0) && s.Suspensions.GetState().Topology.Groups.Contains(group) {
+				break
+			}
 		}
 	})
 	for group := range evidence {

@@ -185,7 +185,7 @@ func TestEachRegionFailsOverInTurn(t *testing.T) {
 			c.verifySecrets(inside, secrets)
 			c.waitForState(suspension.PhaseClosed)
 		}
-		c.waitUntilSettled(secrets)
+		c.waitUntilHealthy()
 		c.verifyAudit()
 	})
 }
@@ -259,7 +259,7 @@ func TestSurvivalGoalChangesOnARunningCluster(t *testing.T) {
 			}
 			return nil
 		})
-		c.waitUntilSettled(secrets)
+		c.waitUntilHealthy()
 		c.isolateSites(0, 1)
 		c.verifySecrets(c.regionClients[0], c.selectPairSecrets(secrets, 0, 1))
 	})

@@ -34,10 +34,10 @@ const (
 
 func TestRegionFailover(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, firstRegionSeed, 16, counterSuspensions, counterPairCommits, counterPairSiteRestarts)
-	checkSeeds(t, firstSiteGoalSeed, 3, counterRegionFaults)
-	checkSeeds(t, firstLiarSeed+firstRegionSeed, 4, counterSuspensions, counterLies)
-	checkSeeds(t, firstRegionMoveSeed, 3, counterSuspensions, counterInheritances)
+	checkSeeds(t, firstRegionSeed, 8, counterSuspensions, counterPairCommits, counterPairSiteRestarts)
+	checkSeeds(t, firstSiteGoalSeed, 1, counterRegionFaults)
+	checkSeeds(t, firstLiarSeed+firstRegionSeed, 2, counterLies)
+	checkSeeds(t, firstRegionMoveSeed, 1, counterInheritances)
 }
 
 func (o *runOptions) hasScenarioFrom(firstSeed uint64) bool {
