@@ -1,64 +1,63 @@
-# Region failover: models before the build
+# Region failover
 
-Nothing here is built. With one of 3 regions out, half of all writes fail. The proposed **suspension** makes a key's two surviving groups (the **pair**) its write quorum. A signed state passes through OPEN, CLOSING and CLOSED, and a read confirms it in a third site. An earlier model covered ballots and that read rule, without commits, items or liars.
+**Problem.** With one of 3 regions out, half of all writes failed (`region-partition-refuses-writes`): those keys have two of their four groups there, and a write needs three. A site that restarted meanwhile blocked a fifth of the reads. [The manual](../docs/failover.md) has the resulting protocol. All code, models and measurements here are by a model.
 
-Three small models, written in a few minutes and not independently reviewed, add parts of that. Run them with `model/check journal/_scripts/suspension/*.pml`; CI does not.
+## Options
 
-## Rules that verified, and their seeded bugs
+Floors are p50/p99 in ms on the reference topology. Only the chosen design was built.
 
-Each seeded bug violates an assertion. The explanations follow from the models' text; the trails were not replayed.
+|Design|Read|Write|8 surviving shares are refused if|
+|-|-|-|-|
+|None (the default, `site`)|15/43|145/234|No added case|
+|**Suspension of a region or two sites**|31/43|145/234|Only 2 sites or 1 region are reachable|
+|Suspension by 7 of 12 sites|34/43|145/234|Under 6 sites are reachable|
+|A fifth witness group, quorums of 3|34/49|128/164|The key's 3 other voter sites are down|
+|Quorums that span two regions|34/51|138/230|The key's 2 other sites are down|
 
-|Seeded bug|Failure|Rule|
+Only suspension keeps the read p99 and leaves the default untouched. Every option narrows the first promise, so it is the customer's choice.
+
+## What changed from the first design
+
+|First design|Built|Why|
 |-|-|-|
-|`NO_PAIR_MERGE`|A commit reaches a, b and c, the nearest write quorum. c is rolled back and recovers from d, which never had it|**New:** once OPEN is installed, the pair merges its records. Only then may one recover from the other alone|
-|`NO_OPEN_FENCE`|c votes for an untagged commit after that merge, so d lacks an acknowledged write|**New:** a pair voter with OPEN refuses untagged commits. The design had kept quorums of 3 valid throughout|
-|`TRUST_OWN_DISK`|c recovers from its own disk, which was rolled back|A restart still counts as a rollback|
-|`NO_CLOSING_FENCE`|The pair acknowledges a write after a and b have merged|CLOSING refuses tagged commits, not only accepts|
-|`READ_SUSPENDED`|a and b answer without the pair's write|They answer alone only before OPEN is installed or after CLOSED|
-|`INSTALL_ON_SEVEN`|The only holder among 4 replies is the liar|**Changed:** install on 8 members. The fallback to 7 after 1 s does not tolerate a liar|
-|`READ_FROM_THREE`|The same|A confirmation needs 4 members|
-|`NO_HANDOFF`, `NO_REGION_LIMIT`|The loss of a further region leaves under 8 shares|Hand off both stripes, with at most 2 stripes in a region|
-|`EARLY_ERASE`|The record names an erased copy|Erase a handoff after its end is committed|
+|The map service orders the states|Each term is a Paxos ballot on the nodes|Only operators may write to the map service, the simulation lacks it, and no read or write depended on it. "Refuse a second state with one number" deadlocks when two gateways see different outages|
+|States are signed|Two members of a group witness them|A state lasts for years, longer than a certificate. A reader needs no proof: a higher term only removes that reply from its quorum|
+|Ballots carry a tag, in record format 9|Each vote reports the voter's pair, like its range version|No record changes. The proposer counts only matching votes|
+|A state is installed on every group outside the suspended sites|On all but any tolerable set|Otherwise one further dead site blocks the closing for ever|
+|The reader's map says whether to confirm|The replies do, and arming precedes any suspension|A client with an old map would read stale values in the region that is cut off|
+|Copies of a pair's proposals are exempt from marking|They are marked|A copy is skipped only if three stripes of its write are lost|
+|The suspended sites are fixed|An opening can add sites, and a closing can leave one out|Sites of a region die and return seconds apart, and one may never return|
+
+## Wrong guesses
+
+- **A site that is still down need not stay suspended**, because three other groups hold each write of the pair. Spin found a stale read: group b answers before its merge, the suspension closes, and the unmerged group a then answers as current. It is the seeded bug `FORGET_ABSENT`. Such a site now stays suspended, and a returning group merges all its ranges.
+- **A vote stays a vote across a suspension.** Groups c and d accept ballot 5 and are suspended. The pair promises ballot 10 without seeing it. In a later suspension c and d are the pair, and a reader counts their old votes (`KEEP_VOTES`). The merge now discards them, as an inheritance does.
+- **Quorums of three stay valid throughout.** They do for reads and ballots, but not for a group that recovers from its partner alone: a commit on a, b and c would be lost with c (`NO_CLOSING_FENCE`, `NO_PAIR_MERGE`). So a pair votes in no quorum while a suspension opens or closes, for a few round trips.
+- **The simulation's 6 s of faults would do.** 60 seeds had 35 commits of a pair. With 18 s, 80 seeds had 458.
+- A model of 5 sites that each learn a state at any time exceeded 37 million states. A site now learns it at its installation or when it acts.
 
 ## A site that restarts during the outage
 
-In the model, it recovers without an operator, during OPEN or CLOSING, if the pair's merge finished before the restart and its partner was not rolled back. Before that merge, recovery from the partner and from its own disk both lose a write, so it waits for the region or for an operator's statement that its disks were not restored. That is no proof that no other rule exists. The merge's duration is unmeasured. The rule needs a suspension, so it does not help under the goal `site`.
+It recovers from its partners once they have merged it in the active term. Without a suspension, or before that merge, a write on the two absent groups and this one may be on no other disk, and a restored disk looks intact. `node force-recovery --accept-data-loss` is then the operator's statement, and loses nothing if no disk was restored.
 
-## State counts
+## Measurements
 
-```
-items.pml -DEARLY_ERASE: violation, 114 states
-items.pml -DNO_HANDOFF: violation, 5 states
-items.pml -DNO_REGION_LIMIT -DREGION_LIMIT=3: violation, 19 states
-items.pml -DREGION_LIMIT=2: verified, 225 states
-members.pml -DCONFIRM_COUNT=8: verified, 6828 states
-members.pml -DINSTALL_ON_SEVEN -DCONFIRM_COUNT=7: violation, 2856 states
-members.pml -DREAD_FROM_THREE -DREPLY_COUNT=3: violation, 2826 states
-recovery.pml -DNO_CLOSING_FENCE: violation, 106503 states
-recovery.pml -DNO_OPEN_FENCE: violation, 51847 states
-recovery.pml -DNO_PAIR_MERGE: violation, 37086 states
-recovery.pml -DREAD_SUSPENDED: violation, 90579 states
-recovery.pml -DRESTART_COUNT=1: verified, 98013 states
-recovery.pml -DRESTART_COUNT=2: verified, 134183 states
-recovery.pml -DTRUST_OWN_DISK: violation, 42704 states
-```
+`scripts/region-outage-benchmark` with 30,000 secrets and 4,800 operations a second; 120 nodes in 12 delayed sites on one idle machine with 32 cores. The runs alternated, with one binary. Latencies are p50/p99 in ms.
+
+|Run|Read, `site`|Read, `region`|p99 ratio|Write, `site`|Write, `region`|
+|-|-|-|-|-|-|
+|1|30.3/63.3|41.2/67.2|1.06|204/311|218/319|
+|2|31.3/61.5|42.0/66.5|1.08|219/319|223/329|
+|3|26.0/51.2|37.8/55.4|1.08|196/286|205/330|
+
+|Region cut off, at 3,200 a second for 18 s|Failed reads|Failed writes|Last one in second|Read; write in the last second|Healthy after the heal|
+|-|-|-|-|-|-|
+|west|0|934|4|37/55; 150/192|28 s|
+|central|0|862|4|72/89; 245/295|26 s|
+|east|0|801|4|40/56; 156/197|28 s|
+
+No answer was wrong. A read has 13 calls instead of 8; the 5 further ones touch no disk. Sharing them between concurrent reads was not tried, because the p99 met its target of 1.1.
 
 ## Not modelled
 
-- Competing ballots, the accept as a separate round, write-back, retraction and copies. `recovery.pml` has one write.
-- The read's messages and its third site: reads are atomic, and use the global phase. The earlier model's read rule was not checked together with commits.
-- The storage of "the pair has merged", which is a global flag, and how a recovering group learns the highest state. Merges are atomic.
-- A restart of both groups of the pair, of a suspended group, or before OPEN is installed; a second suspension; moves.
-- Liars in a recovery or merge: `members.pml` checks only quorum intersection, at full size. `items.pml` has no register, spares or repair.
-- Liveness and the 15 s target.
-
-## Build order
-
-1. These models: join the commit, the read's messages and two ballots; store the merge marker in the groups.
-2. `core/protocol`, `core/placement`, `cluster/config`: the survival goal, the signed state, pair quorums.
-3. `cluster/mapservice`, `server/node`: order, spread and install states on 8 members.
-4. `core/register`, `cluster/coordinator`, `cluster/listing`: the read rule, before any pair write exists.
-5. `core/register`, `storage/replica`: ballot tags and both fences; copy marking of pair proposals.
-6. `redundancy/catchup`: the pair's merge, recovery from the partner, and the merge in CLOSING.
-7. `cluster/coordinator`, `redundancy/repair`: two handoffs and their return.
-8. The worker that opens and closes suspensions; `status`; the operator's statement; simulation, campaign and audit.
+Liars, beyond the intersection of 8 and 4 members; moves of key ranges during a suspension; a change of the topology. The simulation covers the first two.
