@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/wayward-custody/sharevault/internal/cluster/failover"
+	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
@@ -27,6 +28,15 @@ func (n *node) openSuspensions() error {
 		})
 	}
 	return err
+}
+
+// runSuspensionMerges only checks for an armed state at the pace of the map, while it has none.
+func (n *node) runSuspensionMerges() {
+	for n.waitForWakeup(mapsync.Interval, nil) {
+		n.repeatAttempts("merge the records for a suspension", nil, func() (bool, error) {
+			return !n.suspensions.GetState().IsArmed(), n.catchUp.AttemptSuspensionMerge(n.ctx)
+		})
+	}
 }
 
 // serveConfirmation answers from memory, on the connection's goroutine.

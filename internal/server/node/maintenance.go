@@ -42,11 +42,7 @@ func (n *node) runLoops() {
 	loops.StartTask(n.runSweeps)
 	loops.StartTask(n.runMapExchanges)
 	loops.StartTask(n.runInheritance)
-	loops.StartTask(func() {
-		n.repeatAttempts("merge the records for a suspension", nil, func() (bool, error) {
-			return false, n.catchUp.AttemptSuspensionMerge(n.ctx)
-		})
-	})
+	loops.StartTask(n.runSuspensionMerges)
 	if n.signedSet != nil {
 		loops.StartTask(n.runSignedSet)
 	}

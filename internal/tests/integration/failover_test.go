@@ -20,6 +20,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 const (
@@ -238,6 +239,12 @@ func TestSitesFailRestartAndReturnDuringAFailover(t *testing.T) {
 func TestSurvivalGoalChangesOnARunningCluster(t *testing.T) {
 	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
 		secrets := c.createSecrets("accounts", 16, smallSecretSize)
+		promise := &suspension.Request{Register: suspension.Register{Promise: 1}}
+		for _, peer := range []identity.Peer{
+			c.createRestrictedPeer("read+write+delete:accounts"), getNodePeer(placement.NodeID{Member: 1}),
+		} {
+			c.verifyFailure(c.openPeerPool(peer), placement.NodeID{}, promise, "may not")
+		}
 		operator := c.newMapOperator()
 		setGoal := func(goal placement.SurvivalGoal) {
 			operator.publishChange(func(next *placement.Map) { require.NoError(t, next.SetSurvivalGoal(goal)) })
