@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/testbed/devcluster"
 	"github.com/wayward-custody/sharevault/internal/testbed/topology"
 )
@@ -71,7 +72,7 @@ func runDevUp(command *cobra.Command, options devcluster.Options, timeout time.D
 		return err
 	}
 	if options.SurvivalGoal != "" {
-		if err := publishSurvivalGoal(command, &clientFlags{directory: options.Directory}, options.SurvivalGoal); err != nil {
+		if err := applySurvivalGoal(ctx, command, options); err != nil {
 			return err
 		}
 	}
@@ -83,5 +84,24 @@ func runDevUp(command *cobra.Command, options devcluster.Options, timeout time.D
 			"For the status page, run: sharevault monitor --dir %[5]s\n",
 		len(cluster.ListNodes()), cluster.GetSiteCount(), time.Since(startTime).Seconds(),
 		cluster.GetLogDirectory(), quoteShellWord(options.Directory))
+	return err
+}
+
+// applySurvivalGoal returns once the gateways of the local cluster have applied its goal.
+func applySurvivalGoal(ctx context.Context, command *cobra.Command, options devcluster.Options) error {
+	const timeout = 30 * time.Second
+	flags := &clientFlags{directory: options.Directory}
+	if err := publishSurvivalGoal(command, flags, options.SurvivalGoal); err != nil {
+		return err
+	}
+	collector, err := openCollector(flags.getOperatorConfigFile())
+	if err != nil {
+		return err
+	}
+	defer collector.Close()
+	report, err := collector.WaitUntil(ctx, timeout, (*status.Report).IsGoalApplied)
+	if err == nil && !report.IsGoalApplied() {
+		return fmt.Errorf("the survival goal is not applied after %v; see `sharevault status`", timeout)
+	}
 	return err
 }

@@ -34,8 +34,8 @@ func newStatusCommand() *cobra.Command {
 			"Then list the problems and the repair groups. The gateways are asked if monitor.toml is beside\n" +
 			"the configuration file.\n\n" +
 			"The exit code is 0 only if reads and writes work, every stripe is whole, every reachable node can\n" +
-			"store items, no group is too slow for puts, no collector is revoked, and no fork of the cluster\n" +
-			"map is found.",
+			"store items, no group is too slow for puts, no collector is revoked, no site is suspended, and\n" +
+			"no fork of the cluster map is found.",
 		Example: "  sharevault status --wait-healthy 5m\n" +
 			"  sharevault status --json | jq .summary.state,.writable_fraction",
 		Args: cobra.NoArgs,

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -34,6 +35,20 @@ func (r *Report) getSuspensionState() *suspension.State {
 	return &witnessed.State
 }
 
+// IsGoalApplied reports whether the suspension state has the goal and the groups of the cluster map.
+func (r *Report) IsGoalApplied() bool {
+	state := r.getSuspensionState()
+	isArming := state.Term != 0 && state.Phase == suspension.PhaseArming
+	return !isArming && state.Topology == suspension.PlanTopology(r.clusterMap)
+}
+
+// awaitsFailoverWorker reports whether sites are suspended, or a running worker has yet to apply the survival goal.
+func (r *Report) awaitsFailoverWorker() bool {
+	return r.getSuspensionState().Sites != 0 || !r.IsGoalApplied() && slices.ContainsFunc(r.Groups, func(group Group) bool {
+		return len(group.selectNodes(func(node *Node) bool { return node.WorkerCount > 0 })) >= placement.WriteMemberCount
+	})
+}
+
 func (r *Report) describeFailover() Failover {
 	state := r.getSuspensionState()
 	failover := Failover{
@@ -57,7 +72,7 @@ func (r *Report) listFailoverProblems() (problems []Problem) {
 				"merged the writes that they missed", strings.Join(r.clusterMap.ListSiteNames(state.Sites), ", "), state.Phase)},
 			Action: gatewayAction, Command: waitCommand, lowersAvailability: state.Phase.IsFenced(),
 		})
-	} else if state.Topology != suspension.PlanTopology(r.clusterMap) || state.Term != 0 && state.Phase == suspension.PhaseArming {
+	} else if !r.IsGoalApplied() {
 		problems = append(problems, Problem{
 			State: StateDegraded, Text: fmt.Sprintf("The survival goal %q is not applied to all groups", r.clusterMap.GetSurvivalGoal()),
 			Details: []string{"a gateway applies it once every group has 8 members that serve"},

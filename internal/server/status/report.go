@@ -114,7 +114,7 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 	report.IsHealthy = report.IsHealthy && report.UnwritableNodeCount == 0
 	// A handed-off stripe is whole. It can return only if all its homes are up.
 	report.IsHealthy = report.IsHealthy && (report.HandedOffStripeCount == 0 || report.ReachableNodeCount < report.NodeCount)
-	report.IsHealthy = report.IsHealthy && report.getSuspensionState().Sites == 0
+	report.IsHealthy = report.IsHealthy && !report.awaitsFailoverWorker()
 	report.computeShareBound(nil)
 	report.computeSpareMargins()
 	report.collectAccusations()
