@@ -219,7 +219,8 @@ func (e *execution) measureConfirmer(group placement.GroupID, rotation int) (_ r
 		return register.Confirmer{}, false
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.replyTime, b.replyTime) })
-	confirmer := register.Confirmer{Group: group, RoundTrip: roundTrip + candidates[placement.AcceptMemberCount-1].replyTime}
+	delay := candidates[placement.AcceptMemberCount-1].replyTime
+	confirmer := register.Confirmer{Group: group, RoundTrip: roundTrip + delay}
 	for _, chosen := range candidates[:min(len(candidates), placement.AcceptMemberCount+1)] {
 		confirmer.Members = confirmer.Members.Add(chosen.member)
 	}

@@ -97,7 +97,8 @@ func (w *Worker) runStep(ctx context.Context, clusterMap *placement.Map) {
 		return // The map of this process is outdated.
 	}
 	if _, isNeeded := w.planTerm(clusterMap, &w.known); isNeeded {
-		if w.promisedAt.IsZero() || w.Runtime.GetTimeSince(w.promisedAt) >= competitorSurveyCount*w.Timeouts.SurveyInterval {
+		delay := competitorSurveyCount * w.Timeouts.SurveyInterval
+		if w.promisedAt.IsZero() || w.Runtime.GetTimeSince(w.promisedAt) >= delay {
 			w.runTerm(ctx, clusterMap)
 		}
 	} else {
@@ -210,7 +211,8 @@ func (w *Worker) finishTerm(ctx context.Context, clusterMap *placement.Map, stat
 		state = next
 		w.learnRegister(suspension.Register{State: state})
 		if _, hasSuccessor := state.GetSuccessor(); !hasSuccessor {
-			w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), w.createRequest(clusterMap), func(Survey) bool { return true })
+			w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), w.createRequest(clusterMap),
+				func(Survey) bool { return true })
 		}
 	}
 }

@@ -52,7 +52,8 @@ func (q *quorumCall[Reply]) askConfirmers(ctx context.Context) <-chan confirmati
 		sites = sites.Add(q.Map.GetSite(group))
 		for _, node := range nodes[:min(len(nodes), placement.AcceptMemberCount+1)] {
 			go func() {
-				if result := (confirmation{node: node}); q.Call(ctx, node, new(suspension.ConfirmRequest), &result.report) == nil {
+				result := confirmation{node: node}
+				if q.Call(ctx, node, new(suspension.ConfirmRequest), &result.report) == nil {
 					confirmations <- result
 				}
 			}()

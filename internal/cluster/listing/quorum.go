@@ -106,7 +106,8 @@ func (q *quorumCall[Reply]) collectRepliesOnce(ctx context.Context) (map[placeme
 				go func() { results <- q.askNode(ctx, node) }()
 			}
 		}
-		if pendingCount == 0 && q.missingRanges == nil && q.terms.IsArmed() && time.Since(q.startedAt) >= restartDelay &&
+		if pendingCount == 0 && q.missingRanges == nil && q.terms.IsArmed() &&
+			time.Since(q.startedAt) >= restartDelay &&
 			q.getVoters(q.ranges[0]).IsStrictReadQuorum() {
 			return nil, errUnconfirmedTerm
 		}

@@ -181,7 +181,8 @@ func (m *Map) FindWorstRegion() (region string, rangeCount int) {
 	for _, primaries := range m.Ranges {
 		for stripe, group := range primaries {
 			name := m.GetRegion(group)
-			isFirst := !slices.ContainsFunc(primaries[:stripe], func(other GroupID) bool { return m.GetRegion(other) == name })
+			isFirst := !slices.ContainsFunc(primaries[:stripe],
+				func(other GroupID) bool { return m.GetRegion(other) == name })
 			if !isFirst || m.countInRegion(primaries, group) < SuspendedStripeCount {
 				continue
 			}
@@ -205,7 +206,8 @@ func (m *Map) DescribeSurvivalGoal() string {
 	text := fmt.Sprintf("Survival goal %q: the outage of region %q would stop the writes of %.0f%% of the secrets.\n",
 		GoalSite, region, float64(100*rangeCount)/float64(len(m.Ranges)))
 	if rangeCount == 0 {
-		text = fmt.Sprintf("Survival goal %q: the outage of two sites would stop the writes of some secrets.\n", GoalSite)
+		text = fmt.Sprintf("Survival goal %q: the outage of two sites would stop the writes of some secrets.\n",
+			GoalSite)
 	}
 	if m.CheckRegionSurvival() != nil {
 		return text

@@ -40,7 +40,8 @@ func TestOnlyGoalRegionChangesTheMapFormat(t *testing.T) {
 	require.NoError(t, clusterMap.SetSurvivalGoal(GoalSite))
 	require.Empty(t, clusterMap.SurvivalGoal)
 	require.Equal(t, MapFormatVersion, clusterMap.FormatVersion)
-	require.Regexp(t, `would stop the writes of 4\d% of the secrets.\nThe goal "region"`, clusterMap.DescribeSurvivalGoal())
+	require.Regexp(t, `would stop the writes of 4\d% of the secrets.\nThe goal "region"`,
+		clusterMap.DescribeSurvivalGoal())
 	require.ErrorContains(t, clusterMap.SetSurvivalGoal("zone"), `is "zone", expected "site" or "region"`)
 
 	require.NoError(t, clusterMap.SetSurvivalGoal(GoalRegion))

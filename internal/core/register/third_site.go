@@ -117,7 +117,8 @@ func (r *Reader) handleConfirmation(node placement.NodeID, reply codec.Message) 
 	}
 	call.answerCount++
 	// The report of a voter belongs to its vote.
-	if stripe, isPrimary := r.layout.FindStripe(node.Group); !isPrimary || !r.evidence.answered[stripe].Contains(node.Member) {
+	stripe, isPrimary := r.layout.FindStripe(node.Group)
+	if !isPrimary || !r.evidence.answered[stripe].Contains(node.Member) {
 		r.evidence.terms.SetReport(r.sources.clusterMap, node, *report)
 	}
 }

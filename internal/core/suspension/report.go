@@ -38,7 +38,8 @@ func (s *State) CreateReport(clusterMap *placement.Map, group placement.GroupID)
 	}
 	report := Report{TopologyTerm: s.TopologyTerm, Term: s.Term, Phase: s.Phase}
 	if s.Topology.Groups.Contains(group) {
-		report.Region, report.IsSuspended = s.Topology.Regions[clusterMap.GetSite(group)], s.IsSuspended(clusterMap, group)
+		report.Region = s.Topology.Regions[clusterMap.GetSite(group)]
+		report.IsSuspended = s.IsSuspended(clusterMap, group)
 	}
 	return report
 }
@@ -192,7 +193,8 @@ func (e *Evidence) isConfirmed(claim *Report) bool {
 	for _, reports := range e.groups {
 		index := slices.IndexFunc(reports.reports[:], func(first Report) bool {
 			return first.Region != 0 && reports.hasQuorum(placement.AllMembers, func(report *Report) bool {
-				return report.Region == first.Region && report.TopologyTerm == claim.TopologyTerm && report.Term <= claim.Term
+				return report.Region == first.Region && report.TopologyTerm == claim.TopologyTerm &&
+					report.Term <= claim.Term
 			})
 		})
 		if index >= 0 {

@@ -103,7 +103,8 @@ func TestOneInformedMemberSpoilsAConfirmationOfFour(t *testing.T) {
 	primaries, voters := [placement.StripeCount]placement.GroupID{0, 1, 2, 3}, placement.VoterSet{0b1111, 0b1111}
 	var terms Evidence
 	setReport := func(group placement.GroupID, member placement.MemberIndex, state *State) {
-		terms.SetReport(clusterMap, placement.NodeID{Group: group, Member: member}, state.CreateReport(clusterMap, group))
+		terms.SetReport(clusterMap, placement.NodeID{Group: group, Member: member},
+			state.CreateReport(clusterMap, group))
 	}
 	for _, group := range []placement.GroupID{0, 1, 4} {
 		for member := range voters[0].All() {
@@ -141,7 +142,8 @@ func TestPlanTerm(t *testing.T) {
 		{"a return", active, observeFailure(0), "closing 11 0"},
 		{"the return of one site", active, observeFailure(1), "closing 11 1"},
 		{"an outage of other sites", active, observeFailure(1 | firstOfB), "closing 11 1"},
-		{"an outage during the merge", newState(clusterMap, 3, PhaseMerging, regionA), observeFailure(twoOfA), "opening 111 0"},
+		{"an outage during the merge", newState(clusterMap, 3, PhaseMerging, regionA), observeFailure(twoOfA),
+			"opening 111 0"},
 		{"a site that stays down", newState(clusterMap, 3, PhaseClosed, 1), observeFailure(1), ""},
 		{"its return", newState(clusterMap, 3, PhaseClosed, 1), observeFailure(0), "closing 1 0"},
 	}
@@ -167,7 +169,8 @@ func TestWitnessedRegisterIgnoresOneMember(t *testing.T) {
 func TestStatusRoundTrip(t *testing.T) {
 	state := newState(newTestMap(t, "aabbcc"), 1<<40, PhaseClosing, 0b11)
 	state.AbsentSites = 1
-	expected := Status{Replica: Replica{Register{1 << 41, *state}, MergeMark{5, 6}}, Life: 7, MapVersion: 8, IsReady: true}
+	expected := Status{Replica: Replica{Register{1 << 41, *state}, MergeMark{5, 6}}, Life: 7, MapVersion: 8,
+		IsReady: true}
 	var actual Status
 	require.NoError(t, codec.Decode(codec.Encode(&expected), &actual))
 	require.Equal(t, expected, actual)

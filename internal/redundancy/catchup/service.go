@@ -132,7 +132,8 @@ func New(options Options) *Service {
 	options.Random = cmp.Or(options.Random, cryptorand.Reader)
 	options.Runtime = cmp.Or(options.Runtime, timing.System)
 	if options.Suspensions == nil {
-		options.Suspensions, _ = failover.OpenStore(options.Runtime, nil, func([]byte) error { return nil }) // It decodes nothing.
+		options.Suspensions, _ = failover.OpenStore(options.Runtime, nil,
+			func([]byte) error { return nil }) // It decodes nothing.
 	}
 	s := &Service{Options: options}
 	for index := range s.Map.Get().Ranges {

@@ -62,7 +62,8 @@ func findStateGap(clusterMap *placement.Map, state *suspension.State, evidence [
 		topology = suspension.PlanTopology(clusterMap)
 	}
 	isHeard := func(group placement.GroupID) bool { return evidence[group].countCompleteDisks() >= minCoveringCount }
-	current := topology.SelectSites(clusterMap, func(group placement.GroupID) bool { return evidence[group].isCurrent(0) })
+	current := topology.SelectSites(clusterMap,
+		func(group placement.GroupID) bool { return evidence[group].isCurrent(0) })
 	heard := topology.SelectSites(clusterMap, isHeard)
 	for group := range placement.GroupID(len(evidence)) {
 		if topology.Groups.Contains(group) && !heard.Contains(clusterMap.GetSite(group)) &&
@@ -98,7 +99,9 @@ func isRestoredByPartner(
 	}) >= placement.MinActiveMemberCount
 }
 
-func listUnsuspended(clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex) []placement.GroupID {
+func listUnsuspended(
+	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex,
+) []placement.GroupID {
 	primaries := clusterMap.Ranges[index]
 	return slices.DeleteFunc(primaries[:], func(group placement.GroupID) bool {
 		return state.IsSuspended(clusterMap, group)
@@ -107,7 +110,8 @@ func listUnsuspended(clusterMap *placement.Map, state *suspension.State, index p
 
 // AttemptSuspensionMerge makes one attempt at the merge that the suspension state asks of this node, if any. While
 // that is active, the groups of each pair merge each other, so that one can recover from the other. While it is
-// merging, the suspended groups merge others, each of which holds all writes of the pairs. Calls must not be concurrent.
+// merging, the suspended groups merge others, each of which holds all writes of the pairs. Calls must not be
+// concurrent.
 func (s *Service) AttemptSuspensionMerge(ctx context.Context) error {
 	clusterMap, own := s.Map.Get(), s.Suspensions.GetReplica()
 	state, mark := &own.State, suspension.MergeMark{Term: own.State.Term, MapVersion: clusterMap.Version}
@@ -189,7 +193,8 @@ func (s *Service) pullFencedVoters(
 		// The members start at different donors, which share the transfer.
 		member := (s.Self.Member + placement.MemberIndex(offset)) % placement.GroupSize
 		donor := placement.NodeID{Group: source.group, Member: member}
-		if status, err := s.pullRecords(ctx, donor, source.ranges, replica.ScopeAll, isFenced); err == nil && isFenced(status) {
+		status, err := s.pullRecords(ctx, donor, source.ranges, replica.ScopeAll, isFenced)
+		if err == nil && isFenced(status) {
 			donors.addDonor(member, status)
 		}
 	}

@@ -23,7 +23,8 @@ func newSuspensionFixture(t *testing.T) (*placement.Map, *suspension.State) {
 	require.NoError(t, clusterMap.SetSurvivalGoal(placement.GoalRegion))
 	clusterMap.Ranges[0] = [placement.StripeCount]placement.GroupID{0, 1, 2, 3}
 	return clusterMap, &suspension.State{
-		Term: 2, Phase: suspension.PhaseActive, Sites: 0b11, TopologyTerm: 1, Topology: suspension.PlanTopology(clusterMap),
+		Term: 2, Phase: suspension.PhaseActive, Sites: 0b11, TopologyTerm: 1,
+		Topology: suspension.PlanTopology(clusterMap),
 	}
 }
 
@@ -33,7 +34,8 @@ func createGroupEvidence(groups string, replica suspension.Replica) []groupEvide
 	for group, letter := range groups {
 		for member := range placement.AllMembers.All() {
 			if letter != '-' {
-				evidence[group].addDonor(member, DonorStatus{IsComplete: true, IsReady: letter == 'c', Suspension: replica})
+				evidence[group].addDonor(member, DonorStatus{IsComplete: true, IsReady: letter == 'c',
+					Suspension: replica})
 			}
 		}
 	}
@@ -54,7 +56,8 @@ func TestSuspendedGroupsRestoreNoGroupOfTheirPair(t *testing.T) {
 	clusterMap, _ := newSuspensionFixture(t)
 	evidence := createGroupEvidence("ccr-cc", suspension.Replica{})
 	require.Zero(t, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0, evidence))
-	require.Equal(t, []placement.GroupID{3}, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0b11, evidence).AbsentGroups)
+	require.Equal(t, []placement.GroupID{3},
+		findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0b11, evidence).AbsentGroups)
 }
 
 func TestPartnerRestoresAGroupOnlyAfterItsMergeInTheActiveTerm(t *testing.T) {
@@ -74,7 +77,8 @@ func TestPartnerRestoresAGroupOnlyAfterItsMergeInTheActiveTerm(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		replica := suspension.Replica{
-			Register: suspension.Register{State: *testCase.state}, Merged: suspension.MergeMark{Term: testCase.mergedTerm},
+			Register: suspension.Register{State: *testCase.state},
+			Merged:   suspension.MergeMark{Term: testCase.mergedTerm},
 		}
 		actual := isRestoredByPartner(clusterMap, testCase.state, 0, 2, createGroupEvidence(testCase.groups, replica))
 		require.Equal(t, testCase.expected, actual, testCase.name)

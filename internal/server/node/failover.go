@@ -57,7 +57,8 @@ func (n *node) serveSuspension(request *transport.Request) {
 		// The readiness precedes the register, which a catch-up raises.
 		isReady := n.replica.IsReady()
 		status, err := n.suspensions.HandleRequest(message, func() error { return n.storage.Sync(ctx) })
-		status.IsReady, status.Life, status.MapVersion = isReady, uint64(n.epochs.GetLifeID()), n.clusterMap.Get().Version
+		status.IsReady, status.Life = isReady, uint64(n.epochs.GetLifeID())
+		status.MapVersion = n.clusterMap.Get().Version
 		return status, err
 	})
 }

@@ -55,11 +55,11 @@ func (n *node) createServices(settings *config.Node) {
 	n.replica.Pieces = n.epochs
 	n.broker = delegation.NewBroker(delegation.Ticket(n.epochs.GetLifeID()), func() time.Duration { return n.runtime.GetTimeSince(startedAt) })
 	n.catchUp = catchup.New(catchup.Options{
-		Suspensions: n.suspensions,
-		Map:         n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
+		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,
 		Call: n.callDonor, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Gate: n.gate, ExchangeMap: n.exchangeMap, Logger: n.logger,
 		Verifier: n.verifier, OnFalseEvidence: func(donor placement.NodeID) { n.reportFalseEvidence(donor, status.EvidenceRecord) },
 		GetGenerationHint: func() uint64 { return uint64(n.runtime.GetWallTime().Unix()) }, Random: n.random, Runtime: n.runtime,
+		Suspensions: n.suspensions,
 	})
 	n.agent = repair.NewAgent(repair.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, GetView: n.getRepairView,

@@ -44,9 +44,11 @@ func (r *Report) IsGoalApplied() bool {
 
 // awaitsFailoverWorker reports whether sites are suspended, or a running worker has yet to apply the survival goal.
 func (r *Report) awaitsFailoverWorker() bool {
-	return r.getSuspensionState().Sites != 0 || !r.IsGoalApplied() && slices.ContainsFunc(r.Groups, func(group Group) bool {
-		return len(group.selectNodes(func(node *Node) bool { return node.WorkerCount > 0 })) >= placement.WriteMemberCount
-	})
+	hasWorker := func(group Group) bool {
+		nodes := group.selectNodes(func(node *Node) bool { return node.WorkerCount > 0 })
+		return len(nodes) >= placement.WriteMemberCount
+	}
+	return r.getSuspensionState().Sites != 0 || !r.IsGoalApplied() && slices.ContainsFunc(r.Groups, hasWorker)
 }
 
 func (r *Report) describeFailover() Failover {
@@ -69,12 +71,14 @@ func (r *Report) listFailoverProblems() (problems []Problem) {
 		problems = append(problems, Problem{
 			State: StateDegraded, Text: formatQuantity(state.Sites.Count(), "site") + " suspended",
 			Details: []string{fmt.Sprintf("%s: the suspension is in the phase %s, and ends once they serve and have "+
-				"merged the writes that they missed", strings.Join(r.clusterMap.ListSiteNames(state.Sites), ", "), state.Phase)},
+				"merged the writes that they missed", strings.Join(r.clusterMap.ListSiteNames(state.Sites), ", "),
+				state.Phase)},
 			Action: gatewayAction, Command: waitCommand, lowersAvailability: state.Phase.IsFenced(),
 		})
 	} else if !r.IsGoalApplied() {
 		problems = append(problems, Problem{
-			State: StateDegraded, Text: fmt.Sprintf("The survival goal %q is not applied to all groups", r.clusterMap.GetSurvivalGoal()),
+			State: StateDegraded, Text: fmt.Sprintf("The survival goal %q is not applied to all groups",
+				r.clusterMap.GetSurvivalGoal()),
 			Details: []string{"a gateway applies it once every group has 8 members that serve"},
 			Action:  gatewayAction, Command: waitCommand,
 		})

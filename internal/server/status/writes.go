@@ -124,7 +124,8 @@ func (r *Report) evaluateWrites() availability {
 	result := combineRanges(r.clusterMap, m.evaluateRange)
 	isWeak := func(group placement.GroupID) bool { return m.capacities[group].voterCount < placement.WriteMemberCount }
 	if m.state.IsArmed() && m.state.Phase == suspension.PhaseClosed && result.tolerance.SiteCount > 0 &&
-		m.state.Sites|m.state.Topology.SelectSites(r.clusterMap, isWeak) == 0 && r.clusterMap.CheckRegionSurvival() == nil {
+		m.state.Sites|m.state.Topology.SelectSites(r.clusterMap, isWeak) == 0 &&
+		r.clusterMap.CheckRegionSurvival() == nil {
 		result.tolerance.SiteCount = placement.SuspendedStripeCount
 	}
 	return result

@@ -37,7 +37,8 @@ func (p *planner) drawRegionFault(site int) Fault {
 // maySuspendSites reports whether the faults of a round can leave a suspension, which closes only after it.
 func (p *planner) maySuspendSites(faults []Fault) bool {
 	hasRegionGoal := p.clusterMap.SurvivalGoal == placement.GoalRegion
-	return slices.ContainsFunc(faults, func(fault Fault) bool { return fault.isRegion }) || hasRegionGoal && len(faults) > 1
+	return slices.ContainsFunc(faults, func(fault Fault) bool { return fault.isRegion }) ||
+		hasRegionGoal && len(faults) > 1
 }
 
 // canConfirmReads reports whether the active sites include the 3 that the survival goal "region" needs.

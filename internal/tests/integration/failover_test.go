@@ -82,7 +82,8 @@ func (c *failoverCluster) waitForState(phase suspension.Phase, sites ...int) {
 		expected = expected.Add(site)
 	}
 	waitUntil(c.t, fmt.Sprintf("the state is %v for the sites %v", phase, sites), func() error {
-		if state := c.surveyNodes().GetWitnessed().State; !state.IsArmed() || state.Phase != phase || state.Sites != expected {
+		if state := c.surveyNodes().GetWitnessed().State; !state.IsArmed() || state.Phase != phase ||
+			state.Sites != expected {
 			return fmt.Errorf("it is %v for the sites %b, armed: %t", state.Phase, state.Sites, state.IsArmed())
 		}
 		return nil
@@ -260,7 +261,8 @@ func TestSurvivalGoalChangesOnARunningCluster(t *testing.T) {
 		c.setPartitions()
 		waitUntil(t, "no node is armed", func() error {
 			for group, statuses := range c.surveyNodes() {
-				if slices.ContainsFunc(statuses[:], func(s *suspension.Status) bool { return s == nil || s.State.IsArmed() }) {
+				if slices.ContainsFunc(statuses[:],
+					func(s *suspension.Status) bool { return s == nil || s.State.IsArmed() }) {
 					return fmt.Errorf("a member of group %d is", group)
 				}
 			}

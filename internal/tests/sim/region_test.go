@@ -116,7 +116,8 @@ func (w *world) failTwoSites(duration time.Duration) {
 				side |= 1 << host
 			}
 		}
-		w.addLinkFaults(duration, &linkFault{senders: side, receivers: ^side}, &linkFault{senders: ^side, receivers: side})
+		w.addLinkFaults(duration, &linkFault{senders: side, receivers: ^side},
+			&linkFault{senders: ^side, receivers: side})
 	}
 	if w.drawEvent(0.3) {
 		w.scheduleEvent(duration/2+w.drawDuration(duration), func() {
@@ -149,7 +150,8 @@ func (w *world) countPairCommit(path *pathRecord) {
 func (w *world) collectReports(index placement.RangeIndex) (terms suspension.Evidence) {
 	for _, m := range w.machines {
 		if n := m.life; w.hasRegionGoal() && n != nil && n.replica.IsReady() {
-			terms.SetReport(w.clusterMap, m.id, n.catchUp.Suspensions.GetState().CreateRangeReport(n.liveMap.Get(), m.id.Group, index))
+			terms.SetReport(w.clusterMap, m.id,
+				n.catchUp.Suspensions.GetState().CreateRangeReport(n.liveMap.Get(), m.id.Group, index))
 		}
 	}
 	return terms
@@ -163,7 +165,8 @@ func (w *world) findSuspensionDivergence() error {
 		}
 		if state := m.life.catchUp.Suspensions.GetState(); !state.IsArmed() || state.Phase != suspension.PhaseClosed ||
 			state.Sites != 0 {
-			return fmt.Errorf("node %v is in phase %v of term %x with the sites %b", m.id, state.Phase, state.Term, state.Sites)
+			return fmt.Errorf("node %v is in phase %v of term %x with the sites %b", m.id, state.Phase, state.Term,
+				state.Sites)
 		}
 	}
 	return nil
@@ -172,7 +175,8 @@ func (w *world) findSuspensionDivergence() error {
 // falsifySuspension has a liar claim an earlier or a later state, a finished merge, or that it is not suspended.
 func (w *world) falsifySuspension(reply codec.Message) {
 	falsifyReport := func(report *suspension.Report) {
-		report.Term, report.IsSuspended = drawElement(w, []placement.Term{report.TopologyTerm, report.Term, 1 << 62}), false
+		report.Term = drawElement(w, []placement.Term{report.TopologyTerm, report.Term, 1 << 62})
+		report.IsSuspended = false
 		report.Phase = drawElement(w, []suspension.Phase{suspension.PhaseActive, suspension.PhaseClosed})
 	}
 	falsifyReplica := func(replica *suspension.Replica) {

@@ -132,7 +132,8 @@ type clusterFixture struct {
 }
 
 var getFixtures = sync.OnceValue(func() []clusterFixture {
-	return []clusterFixture{newFixture(placement.StripeCount), newFixture(handoffSiteCount), newFixture(regionSiteCount)}
+	return []clusterFixture{newFixture(placement.StripeCount), newFixture(handoffSiteCount),
+		newFixture(regionSiteCount)}
 })
 
 func newFixture(siteCount int) clusterFixture {
