@@ -58,7 +58,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Map changes](map-changes.md)
 - [Generations of the map](map-generations.md)
 - [Consent to a rollback](rollback-consent.md)
-- [Region failover: models before the build](region-failover.md)
+- [Region failover](region-failover.md)
 
 ## Security and the audit
 

@@ -92,6 +92,16 @@ var mutations = []struct {
 	{"liar: accept 3 grants of a claim", []replacement{
 		{"storage/replica/bindings.go", "GrantQuorum = placement.MinActiveMemberCount - 1", "GrantQuorum = 3"},
 	}, errSecondSlot},
+	{"region: read without a third site", []replacement{
+		{"core/suspension/report.go", "reports.hasQuorum(members, isCurrent) && e.isConfirmed(&claim)",
+			"reports.hasQuorum(members, isCurrent)"},
+	}, errStaleQuorum},
+	{"region: close without the merge", []replacement{
+		{"cluster/failover/worker.go", "status.Merged == mark ||", "mark.Term != 0 ||"},
+	}, errStaleQuorum},
+	{"region: recover from any partner", []replacement{
+		{"redundancy/catchup/evidence.go", "if isRestoredByPartner(", "if state.Sites != 0 || isRestoredByPartner("},
+	}, errStaleQuorum},
 	{"store a wrong sum", []replacement{
 		{"redundancy/repair/target.go", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands)", "item.Data, err = sharing.SumContributionsInto(itemBuffer, summands[1:])"},
 		{"core/register/item.go", "== i.Digests[i.Slot]", "!= sharing.Digest{}"},
@@ -173,6 +183,7 @@ func planSearch(name string, expected error) (arguments []string, failurePattern
 	scenario, _, _ := strings.Cut(name, ":")
 	firstSeed := map[string]int{
 		"rollback": firstRollbackSeed, "map change": firstMoveSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed,
+		"region":  firstRegionSeed,
 		"history": firstHistorySeed,
 	}[scenario]
 	seeds := fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount)
