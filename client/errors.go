@@ -76,7 +76,7 @@ func (e *DeletedError) Error() string {
 
 func (e *DeletedError) Unwrap() error { return ErrNotFound }
 
-// UnreadableError is the [ErrUnavailable] of a read that established the latest version, but could
+// UnreadableError is the [ErrUnavailable] of a read that established its version, but could
 // not collect 8 of its shares or authenticate it. [Client.Replace] can replace that version. An unknown
 // writer key counts only if the key ring was created for this cluster after the value, as after the loss of a ring.
 type UnreadableError struct {

@@ -52,6 +52,7 @@ func (c *Client) runRead(
 	err := fmt.Errorf("%w: no read quorum with 8 shares of %q answered in time (%w)",
 		ErrUnavailable, path, context.Cause(ctx))
 	if result.UnreadableVersion != 0 {
+		err = fmt.Errorf("%w; the version is %d", err, result.UnreadableVersion)
 		err = &UnreadableError{Version: result.UnreadableVersion, Cause: err}
 	}
 	return nil, err
