@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/admin/inventory"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/writerange"
 )
 
@@ -137,6 +138,7 @@ func planMap(hosts *inventory.Inventory, current *placement.Map) (*placement.Map
 	if err != nil {
 		return nil, err
 	}
+	created.SetDefaultMaxVersions(register.DefaultVersionCount)
 	return created, created.SetSurvivalGoal(hosts.SurvivalGoal)
 }
 

@@ -98,8 +98,17 @@ func (m *Map) setDistancePlan(plan *DistancePlan) {
 	m.FormatVersion = m.getFormatVersion()
 }
 
+// SetDefaultMaxVersions sets that field of a new map, which must not be shared yet.
+func (m *Map) SetDefaultMaxVersions(count uint8) {
+	m.DefaultMaxVersions = count
+	m.FormatVersion = m.getFormatVersion()
+}
+
 // getFormatVersion returns the lowest format version that can represent m.
 func (m *Map) getFormatVersion() int {
+	if m.DefaultMaxVersions != 0 {
+		return maxVersionsFormatVersion
+	}
 	if m.SurvivalGoal != "" {
 		return survivalGoalFormatVersion
 	}

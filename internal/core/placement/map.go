@@ -7,13 +7,14 @@ import (
 	"iter"
 )
 
-// Versions of the serialized [Map]. Version 2 adds [Map.Distance] and [Map.ProposedRoundTrips], and
-// version 3 [Group.CertificateName], and version 4 [Map.SurvivalGoal].
+// Versions of the serialized [Map]. Version 2 adds [Map.Distance] and [Map.ProposedRoundTrips],
+// version 3 [Group.CertificateName], version 4 [Map.SurvivalGoal], and version 5 [Map.DefaultMaxVersions].
 const (
 	MapFormatVersion             = 1
 	distanceFormatVersion        = 2
 	certificateNameFormatVersion = 3
 	survivalGoalFormatVersion    = 4
+	maxVersionsFormatVersion     = 5
 )
 
 // RangeCount is the number of key ranges.
