@@ -25,7 +25,7 @@ const (
 	maxRelayedCount     = 1024
 	maxMaintenanceCount = 128
 	// maxReturnCount bounds the handoffs that a yielding worker ends at once. Under any load it keeps a few of them.
-	maxReturnCount = 1024
+	maxReturnCount = 256
 )
 
 // poller connects a [Worker] to the nodes.
@@ -149,7 +149,7 @@ func (p *poller) startTask(node placement.NodeID, task *Task, slots timing.Signa
 		ctx, cancel := p.runtime.WithTimeout(context.Background(), maintenanceTimeout)
 		defer cancel()
 		if p.returns != nil && task.isMaintenance() && task.Request.Command.Kind == register.CommandEndHandoff {
-			if p.returns.AcquireSlot(ctx, 1) != nil {
+			if !p.acquireReturnSlot(ctx) {
 				p.Notify(node, &ResultNotice{Ticket: task.Ticket})
 				return
 			}
@@ -157,4 +157,12 @@ func (p *poller) startTask(node placement.NodeID, task *Task, slots timing.Signa
 		}
 		p.RunTask(ctx, node, task)
 	})
+}
+
+// acquireReturnSlot leaves half of maintenanceTimeout to the ballot. Behind a long queue, each would otherwise
+// start just before its timeout.
+func (p *poller) acquireReturnSlot(ctx context.Context) (isAcquired bool) {
+	ctx, cancel := p.runtime.WithTimeout(ctx, maintenanceTimeout/2)
+	defer cancel()
+	return p.returns.AcquireSlot(ctx, 1) == nil
 }
