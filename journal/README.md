@@ -47,6 +47,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Epoch agreement and failure detection](epochs.md)
 - [Rebuild across sites](rebuild.md)
 - [Rebuild without an operator](automatic-rebuild.md)
+- [Repair of retained versions](repair-of-retained-versions.md)
 - [Share refresh](refresh.md)
 - [The most exposed writes get the full rate](most-exposed-writes.md)
 - [Retired holders](retired-holders.md)

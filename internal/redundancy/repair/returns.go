@@ -16,6 +16,9 @@ const (
 	minReturnBatchSize = 4
 	maxReturnBatchSize = 64
 	maxReturnStepTime  = 1500 * time.Millisecond
+	// maxExaminedCount bounds the stripes that one step postpones. During an outage the job then reads that many
+	// records in each idleInterval, however long the queue grows.
+	maxExaminedCount = 1024
 )
 
 // getNextReturnBatchSize returns the size of the step after one that returned returnedCount stripes in duration.
@@ -90,9 +93,9 @@ func (s *Scheduler) takeReturnableStripes(
 	ctx context.Context, view *View, groups map[placement.GroupID]groupReachability, limit int,
 ) (ids, unreachable []stripeID) {
 	now := s.runtime.GetTime()
-	for view != nil && len(ids)+len(unreachable) < limit {
+	for takenCount := 0; view != nil && len(ids)+len(unreachable) < limit && takenCount < maxExaminedCount; {
 		taken := s.returns.takeKeys(now, limit-len(ids)-len(unreachable))
-		if len(taken) == 0 {
+		if takenCount += len(taken); len(taken) == 0 {
 			break
 		}
 		for _, id := range taken {

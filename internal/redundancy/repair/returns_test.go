@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -177,4 +178,27 @@ func TestReturnStepsGrowUntilTheWorkerDelaysThem(t *testing.T) {
 		}
 		require.Equal(t, admittedPerSecond == 1000, size == maxReturnBatchSize && duration < maxReturnStepTime)
 	}
+}
+
+func TestOneRoundExaminesABoundedPartOfReturnsThatMustWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stripeCount = maxExaminedCount + 100
+		g := newGroupWithSecrets(t, slices.Repeat([][]byte{[]byte("secret")}, stripeCount))
+		agent := g.agents[0]
+		agent.IsReachable = func(node placement.NodeID) bool { return node.Group == 0 }
+		scheduler, moved := newTestScheduler(agent), agent.Map.Get().CreateSuccessor()
+		for _, name := range g.names {
+			record, err := agent.Replica.GetRecord(name.Key)
+			require.NoError(t, err)
+			record.Committed.Ballot.Time++
+			stripe, _ := agent.Map.FindStripe(name.Key, 0)
+			moved.Ranges[name.Key.GetRange()][stripe] = 1
+			record.Committed.State.Locations[stripe] = register.StripeLocation{PrimaryGroup: 1, IsHandedOff: true}
+			require.NoError(t, agent.Replica.MergeRecord(&record))
+			scheduler.returns.addKey(newBlankFinding(stripeID(name)))
+		}
+		agent.Map, scheduler.primaryGroups[1] = placement.NewLiveMap(moved), groupReachability{declinedAt: time.Now()}
+		scheduler.returnQueuedStripes(t.Context(), nil)
+		require.Len(t, scheduler.returns.takeKeys(time.Now(), stripeCount), stripeCount-maxExaminedCount)
+	})
 }
