@@ -83,14 +83,14 @@ func getFinishedJoinVersion(clusterMap *placement.Map, index placement.RangeInde
 // may have been rolled back, so with fewer current groups the recovery must hear all 4. A proposal that is
 // only chosen is on 4 members of 2 groups. That takes 3 groups with 7 complete disks, or all that exist.
 // Those must also store the generation, so a group with full disks can only be the fourth.
-// The write of a pair is only in those 2 groups, so one of the current groups must be outside suspended.
+// The write of a pair is only in those 2 groups, so one of the current or covering groups must be outside suspended.
 func findRangeGap(
 	clusterMap *placement.Map, index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID,
 	suspended placement.StripeSet, evidence []groupEvidence,
 ) EvidenceGap {
 	var gap EvidenceGap
 	var currentCount, completeCount, coveringCount, heardCount int
-	hasCurrentPairGroup := false
+	var hasCurrentPairGroup, hasCoveringPairGroup bool
 	for stripe, group := range primaries {
 		donors := &evidence[group]
 		diskCount := donors.countCompleteDisks()
@@ -100,6 +100,7 @@ func findRangeGap(
 		}
 		if diskCount >= minCoveringCount {
 			coveringCount++
+			hasCoveringPairGroup = hasCoveringPairGroup || !suspended.Contains(stripe)
 		}
 		if diskCount >= minCoveringCount || donors.hasLostDisks() {
 			heardCount++
@@ -110,7 +111,8 @@ func findRangeGap(
 			gap.AbsentGroups = append(gap.AbsentGroups, group)
 		}
 	}
-	isFresh := currentCount >= placement.AcceptGroupCount && hasCurrentPairGroup || heardCount == placement.StripeCount
+	isFresh := currentCount >= placement.AcceptGroupCount && hasCurrentPairGroup ||
+		heardCount == placement.StripeCount && hasCoveringPairGroup
 	if completeCount >= placement.WriteGroupCount && isFresh {
 		return EvidenceGap{}
 	}

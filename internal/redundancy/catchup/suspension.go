@@ -72,6 +72,8 @@ func findStateGap(clusterMap *placement.Map, state *suspension.State, evidence [
 		}
 	}
 	if !topology.IncludesHolder(current, heard, restoredSiteCount) {
+		// The sites that have lost their disks may have suspended all the others.
+		gap.LacksDisks = len(gap.AbsentGroups) == 0 && topology.IsTolerable(heard)
 		return gap
 	}
 	return EvidenceGap{}

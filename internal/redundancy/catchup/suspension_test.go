@@ -28,13 +28,13 @@ func newSuspensionFixture(t *testing.T) (*placement.Map, *suspension.State) {
 	}
 }
 
-// createGroupEvidence has a letter for each group: c is current, r has restarted, and - is absent.
+// createGroupEvidence has a letter for each group: c is current, r has restarted, w is wiped, and - is absent.
 func createGroupEvidence(groups string, replica suspension.Replica) []groupEvidence {
 	evidence := make([]groupEvidence, len(groups))
 	for group, letter := range groups {
 		for member := range placement.AllMembers.All() {
 			if letter != '-' {
-				evidence[group].addDonor(member, DonorStatus{IsComplete: true, IsReady: letter == 'c',
+				evidence[group].addDonor(member, DonorStatus{IsComplete: letter != 'w', IsReady: letter == 'c',
 					Suspension: replica})
 			}
 		}
@@ -58,6 +58,19 @@ func TestSuspendedGroupsRestoreNoGroupOfTheirPair(t *testing.T) {
 	require.Zero(t, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0, evidence))
 	require.Equal(t, []placement.GroupID{3},
 		findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0b11, evidence).AbsentGroups)
+}
+
+func TestLossOfAllDisksThatKnowAFailoverNeedsAnOperator(t *testing.T) {
+	clusterMap, state := newSuspensionFixture(t)
+	for groups, expected := range map[string]bool{"ccwwcc": true, "ccwrcc": false} {
+		evidence := createGroupEvidence(groups, suspension.Replica{})
+		require.Zero(t, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0, evidence), groups)
+		require.Equal(t, expected, findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0b11, evidence).LacksDisks, groups)
+	}
+	for groups, expected := range map[string]bool{"ccwwww": true, "ccrwww": false} {
+		gap := findStateGap(clusterMap, state, createGroupEvidence(groups, suspension.Replica{}))
+		require.Equal(t, EvidenceGap{LacksDisks: expected}, gap, groups)
+	}
 }
 
 func TestPartnerRestoresAGroupOnlyAfterItsMergeInTheActiveTerm(t *testing.T) {

@@ -36,6 +36,8 @@ var clusterFamilies = []family[*snapshot]{
 		getFewestShares},
 	{"cluster_ranges_beyond_region_limit", "Key ranges with too many stripes in one region.", gauge,
 		func(s *snapshot) float64 { return float64(s.report.RangesBeyondRegionLimit) }},
+	{"cluster_suspended_sites", "Sites that a failover has suspended.", gauge,
+		func(s *snapshot) float64 { return float64(len(s.report.Failover.SuspendedSites)) }},
 	{"cluster_has_ambiguous_names", "1 if sites or regions differ only in case or punctuation.", gauge,
 		func(s *snapshot) float64 { return metrics.ConvertBool(s.report.SiteNameProblem != "") }},
 	{"overexposed_writes", "Writes that are due for a refresh because of their retired holders.", gauge,
