@@ -15,9 +15,10 @@ const (
 	MaxVersionCount = 10
 	// DefaultVersionCount is the version limit of a new cluster.
 	DefaultVersionCount = 3
-	// DefaultRetention is the default of [Policy.Retention], 7 days, and MaxRetention its limit, 100 years.
+	// DefaultRetention is the default of [Policy.Retention], 7 days.
 	DefaultRetention Timestamp = 7 * 24 * 3600 * 1_000_000
-	MaxRetention     Timestamp = 100 * 365 * 24 * 3600 * 1_000_000
+	// MaxRetention bounds [Policy.Retention] to 100 years.
+	MaxRetention Timestamp = 100 * 365 * 24 * 3600 * 1_000_000
 	// MaxImportedVersion keeps every later version exact as a JSON number.
 	MaxImportedVersion = 1 << 48
 	// MaxListedVersionCount bounds [Command.Versions].
