@@ -33,6 +33,7 @@ Only suspension keeps the read p99 and leaves the default untouched. Every optio
 - **A site that is still down need not stay suspended**, because three other groups hold each write of the pair. Spin found a stale read: group b answers before its merge, the suspension closes, and the unmerged group a then answers as current. It is the seeded bug `FORGET_ABSENT`. Such a site now stays suspended, and a returning group merges all its ranges.
 - **A vote stays a vote across a suspension.** Groups c and d accept ballot 5 and are suspended. The pair promises ballot 10 without seeing it. In a later suspension c and d are the pair, and a reader counts their old votes (`KEEP_VOTES`). The merge now discards them, as an inheritance does.
 - **Quorums of three stay valid throughout.** They do for reads and ballots, but not for a group that recovers from its partner alone: a commit on a, b and c would be lost with c (`NO_CLOSING_FENCE`, `NO_PAIR_MERGE`). So a pair votes in no quorum while a suspension opens or closes, for a few round trips.
+- **Two groups without disks are a bounded loss**, as they are for quorums of three. If they were a pair, the suspended groups recovered without their writes and without a warning. Found by reading; such a recovery now waits for an operator.
 - **The simulation's 6 s of faults would do.** 60 seeds had 35 commits of a pair. With 18 s, 80 seeds had 458.
 - A model of 5 sites that each learn a state at any time exceeded 37 million states. A site now learns it at its installation or when it acts.
 
