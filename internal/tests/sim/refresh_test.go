@@ -81,7 +81,13 @@ func (w *world) checkRefreshAvailability(e *endpoint) {
 	dealer, pendingCount := e.newDealer(), len(w.paths)
 	refreshPath := func(target refresh.Target) {
 		outcome, err := dealer.RefreshPath(context.Background(), target)
-		isExpired := outcome == refresh.OutcomeSuperseded && w.hasHistory() && w.mayExpireVersions()
+		isExpired := false
+		if outcome == refresh.OutcomeSuperseded && w.hasHistory() {
+			// The dealer may have seen an expiry before its commit. checkRetention judges that expiry.
+			e.sleepFor(time.Second)
+			version := w.findPath(target.Path).chosen.State.FindVersion(w.checker.writes[target.WriteID].version)
+			isExpired = version == nil || !version.HasSecret()
+		}
 		if outcome != refresh.OutcomeRefreshed && !isExpired {
 			w.checker.reportViolation(errUnavailable, "refresh of %s is %q: %v", target.Path, outcome, err)
 		}
