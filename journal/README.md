@@ -49,6 +49,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Rebuild without an operator](automatic-rebuild.md)
 - [Repair of retained versions](repair-of-retained-versions.md)
 - [Share refresh](refresh.md)
+- [One driver for bulk jobs](bulk-jobs.md)
 - [The most exposed writes get the full rate](most-exposed-writes.md)
 - [Retired holders](retired-holders.md)
 
