@@ -46,8 +46,23 @@ These variants applied 125 ms to writes too. A preload of 1,000 workers then san
 
 My first guess was that the wait would protect a gateway from any caller. It does not: a caller with free streams or connections sends at its own rate. The priority of the gateways showed no clear gain, and at nice −10 on 2 vCPUs it starved the nodes, so that fewer writes were served.
 
+## Result
+
+`overload-benchmark` on an idle machine, in three alternating runs with three clusters at a time. Before is c3e6bc7e, and after is d6f650ad with the lower bound for writes. [The manual](../docs/benchmarks.md#overload) has the other figures of the latter. The changes were not measured apart.
+
+|Before; after|2 ×, shared|8 ×, shared|8 ×, gateways apart|
+|-|-|-|-|
+|Served, %|126, 29, 156; 126, 119, 159|110, 14, 88; 77, 120, 131|337, 293, 309; 235, 216, 338|
+|Writes served, %|71, 1, 96; 73, 45, 133|38, 14, 18; 27, 77, 53|74, 61, 64; 72, 67, 118|
+|Failure p50, ms|449, 2,000, 329; 150, 138, 139|291, 2,173, 178; 205, 94, 122|258, 479, 218; 143, 367, 109|
+|Items rebuilt|297, 2,166, 75; 0, 78, 432|696, 792, 6; 24, 9, 42|3,387, 5,055, 2,841; 1,749, 594, 873|
+
+Two of nine overloads collapsed before and none after, which is too few runs to show that none will. Only the failure time at 2 × and the rebuilt items with gateways apart have ranges that do not overlap. On a busy machine, `overload-with-retries-collapses` passed once, with 118% of the capacity.
+
 ## Still open
 
+- A put still gives slots to spares when nodes lack CPU time, most of all if the gateways do not.
+- A preload of 2,400 workers on 120 nodes was reported to idle for 30 s. With 1,000 workers on 50 nodes it was shed but never idle, so the cause is unknown.
 - A write whose caller has left is settled outside the limiter, which therefore undercounts the writes in progress.
 - At saturation, hedges add up to a tenth to the calls of reads, which is their budget. They spend no redundancy.
 - The onset takes 1 to 2 s, in which requests time out, because an open loop starts like a closed one.
