@@ -13,6 +13,9 @@ func TestMoveToTheHolderOfALostGroupsStripeFinishes(t *testing.T) {
 	runCluster(t, clusterOptions{hasHandoffSite: true}, func(t *testing.T, c *cluster) {
 		path := c.findPathByLostGroup(true)
 		layout, secrets := c.getLayout(path), secretSet{path: generateValue(smallSecretSize)}
+		// The audit ignores a removed group that nobody has used.
+		c.writeSecrets(c.client, secrets)
+		secrets = secrets.generateNextVersions()
 		c.killNodes(listSiteNodes(int(lostGroup))...)
 		c.writeSecrets(c.client, secrets)
 		lostStripe, _ := layout.FindStripe(lostGroup)
@@ -24,6 +27,6 @@ func TestMoveToTheHolderOfALostGroupsStripeFinishes(t *testing.T) {
 		c.waitUntilSettled(secrets)
 		require.Equal(t, 16, c.waitUntilHealthy().MinShareCount)
 		c.verifySecrets(c.openClient(""), secrets)
-		c.verifyAudit()
+		c.verifyAudit(lostGroup)
 	})
 }
