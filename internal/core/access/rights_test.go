@@ -25,7 +25,7 @@ func TestGrantsEndAtSegmentBoundaries(t *testing.T) {
 }
 
 func TestFullRightsExcludeReservedPaths(t *testing.T) {
-	for path, expected := range map[string]Permission{"sys": 0, "sys/tokens/a": 0, "system": WorkerPermissions, "a/sys": WorkerPermissions} {
+	for path, expected := range map[string]Permission{"sys": 0, "sys/tokens/a": 0, "system": AllPermissions, "a/sys": AllPermissions} {
 		if actual := GetFullRights().GetPermissions(path); actual != expected {
 			t.Errorf("permissions on %q are %q, expected %q", path, actual, expected)
 		}

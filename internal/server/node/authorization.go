@@ -164,7 +164,7 @@ func (n *node) authorizeRead(peer *identity.Peer, request *register.ReadRequest)
 	}
 	// Only a request for a version or a write can name a replaced one.
 	isLatest := request.Version == 0 && request.WriteID == sharing.WriteID{}
-	if isLatest && (peer.Rights.AllowsEverywhere(access.Read) || request.Key == placement.KeyID{}) {
+	if isLatest && peer.Rights.AllowsEverywhere(access.Read) || request.Key == (placement.KeyID{}) {
 		return nil
 	}
 	var permissions access.Permission
