@@ -80,11 +80,17 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// checkSeeds runs seedCount seeds from firstSeed, and requires that each of expectedCounters advanced.
+// checkSeeds runs at least seedCount seeds from firstSeed, and requires that each of expectedCounters advanced.
 func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedCounters ...counter) {
 	t.Helper()
 	totals := map[counter]int{}
-	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+	// Any change of a message's timing changes which seeds have a rare event, so the search for one continues.
+	const maxSeedFactor = 5
+	isMissing := func(name counter) bool { return totals[name] == 0 }
+	for seed := firstSeed; seed < firstSeed+maxSeedFactor*seedCount; seed++ {
+		if seed >= firstSeed+seedCount && !slices.ContainsFunc(expectedCounters, isMissing) {
+			break
+		}
 		result := runSeed(runOptions{seed: seed})
 		if result.violation != nil {
 			t.Errorf("seed %d: %v", seed, result.violation)
@@ -94,7 +100,7 @@ func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedCounters ...c
 		}
 	}
 	for _, name := range expectedCounters {
-		if totals[name] == 0 {
+		if isMissing(name) {
 			t.Errorf("the seeds had no %s", name)
 		}
 	}
