@@ -56,3 +56,21 @@ So `scripts/isolate-tests` starts one process for each test, and `cputest` sets 
 ## One thread under the race detector
 
 `ThreadSanitizer: CHECK failed` also ended the unit tests of `signedset` once. In `runtime/time.go`, all timers of a bubble share one race context, and `maybeRunChan` uses it from the calling thread, so two threads can use it at once (by reading; no minimal reproduction). The unit tests now run with `-cpu 1`, each in its own process. The detector follows happens-before, so it needs no parallel execution, but it sees fewer interleavings.
+
+## A host at half the speed
+
+CI failed on a00eb62a after 2,915 s, although it had passed in 1,506 s elsewhere. Both failed tests used real time.
+
+|Test|Symptom|Change|
+|-|-|-|
+|`TestRewriteOrDeleteDuringRepair`, race detector|A put timed out|The race detector crashes only if two threads fire timers of one bubble. With one thread for each cluster, these tests keep virtual time. The four take 59 to 111 s side by side instead of 305 s in turn, and now run beside the mutations|
+|`bench_repair.txtar`|26 writes never committed; quiet reads took 28 ms|The generator never began a second attempt. By reading, a write that had given its spares to slow members had none for the dead one. That failure was not reproduced|
+
+Pausing two random members for 0.5 s at a time showed a second dependence on speed: slow members kept 1 to 5 items that no record names, so the exact count of items never matched. The count now allows for the stores that the generator has abandoned. A wrong guess on the way: a stack dump with 3,800 goroutines in the garbage collector looked like a hang of the runtime. The process had received 45 s of CPU time in 15 minutes.
+
+Clusters on real time had also shared the machine with those on virtual time, which use every CPU that they reserve. Each cluster test now declares its clock. The virtual ones run beside the simulations, which had left most CPUs idle, and the real ones afterwards: 189 and 180 s, against 147 and 375 s for the former two phases.
+
+Two further tests depended on chance:
+
+- A move test expected a proof although it had killed a group. The audit ignores a removed group that nobody has used, and in up to 4 of 12 runs this one had already sent a message. The test now uses the group first, and expects the exact gap.
+- 30 seeds of `TestSoftDeletion` had 2 soft deletions during moves, and none after an unrelated change. A search now continues for up to 5 times its seeds until each expected event has occurred.
