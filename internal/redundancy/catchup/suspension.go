@@ -110,13 +110,22 @@ func listUnsuspended(
 	})
 }
 
+// createMergeMark returns the mark of a merge under clusterMap. That of a pair omits the key ranges that are moving,
+// and the end of a move does not raise the version of its range.
+func createMergeMark(clusterMap *placement.Map, state *suspension.State) suspension.MergeMark {
+	if state.Phase == suspension.PhaseActive {
+		return suspension.MergeMark{Term: state.Term, MapVersion: getSettledVersion(clusterMap)}
+	}
+	return suspension.MergeMark{Term: state.Term, MapVersion: clusterMap.Version}
+}
+
 // AttemptSuspensionMerge makes one attempt at the merge that the suspension state asks of this node, if any. While
 // that is active, the groups of each pair merge each other, so that one can recover from the other. While it is
 // merging, the suspended groups merge others, each of which holds all writes of the pairs. Calls must not be
 // concurrent.
 func (s *Service) AttemptSuspensionMerge(ctx context.Context) error {
 	clusterMap, own := s.Map.Get(), s.Suspensions.GetReplica()
-	state, mark := &own.State, suspension.MergeMark{Term: own.State.Term, MapVersion: clusterMap.Version}
+	state, mark := &own.State, createMergeMark(clusterMap, &own.State)
 	if state.Sites == 0 || own.Merged == mark || !s.Replica.IsReady() || !clusterMap.HasGroup(s.Self.Group) {
 		return nil
 	}

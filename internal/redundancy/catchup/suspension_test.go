@@ -97,3 +97,17 @@ func TestPartnerRestoresAGroupOnlyAfterItsMergeInTheActiveTerm(t *testing.T) {
 		require.Equal(t, testCase.expected, actual, testCase.name)
 	}
 }
+
+func TestPartnerRestoresNoKeyRangeThatWasMovingDuringItsMerge(t *testing.T) {
+	finished, active := newSuspensionFixture(t)
+	finished.Version, finished.JoinVersions = 6, make([][placement.StripeCount]uint64, len(finished.Ranges))
+	finished.JoinVersions[0][3] = 5
+	moving := *finished
+	moving.Version, moving.Moves = 5, []placement.Move{{Range: 0, Stripe: 3, From: 4}}
+	for mergedMap, expected := range map[*placement.Map]bool{&moving: false, finished: true} {
+		evidence := createGroupEvidence("--rccc", suspension.Replica{
+			Register: suspension.Register{State: *active}, Merged: createMergeMark(mergedMap, active),
+		})
+		require.Equal(t, expected, isRestoredByPartner(finished, active, 0, 2, evidence), mergedMap.Version)
+	}
+}
