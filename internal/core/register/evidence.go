@@ -161,12 +161,13 @@ func (e *evidence) isReturnable(c *candidate) bool {
 //
 // A quorum that is not strict may meet a write quorum only in the liars of several groups. It therefore
 // counts only if the other nodes do not answer, and never against a higher replicated proposal. It may
-// miss a pair, so it does not count once suspensions are armed.
+// miss a pair, so its voters must not be armed.
 func (e *evidence) hasReadQuorum(c *candidate) bool {
 	voters := e.getVotersAtOrBelow(c.ballot)
 	isHigher := func(other *candidate) bool { return other.isReplicated && other.ballot.IsAbove(c.ballot) }
-	return e.terms.PermitsRead(e.layout.Primaries, voters) || !e.terms.IsArmed() &&
-		e.hasStrictQuorumTimedOut && e.layout.IsReadQuorum(voters) && !slices.ContainsFunc(e.candidates, isHigher)
+	return e.terms.PermitsRead(e.layout.Primaries, voters) || e.hasStrictQuorumTimedOut &&
+		e.layout.IsReadQuorum(e.terms.SelectUnarmedVoters(e.layout.Primaries, voters)) &&
+		!slices.ContainsFunc(e.candidates, isHigher)
 }
 
 func (e *evidence) getVotersAtOrBelow(limit Ballot) placement.VoterSet {

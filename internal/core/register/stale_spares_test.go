@@ -9,6 +9,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 // deceivedReader receives from each of liars an empty record and a report of a missing item.
@@ -90,4 +91,21 @@ func TestScatteredSharePositionsDoNotCountAgainstAHigherChosenProposal(t *testin
 	}
 	require.True(t, e.isReturnable(e.candidates[0]), "version 1")
 	require.False(t, e.isReturnable(e.candidates[1]), "version 0")
+}
+
+// Under the default survival goal, only a liar reports that it is armed.
+func TestScatteredSharePositionsCountOnlyIfTheyAreNotArmed(t *testing.T) {
+	clusterMap := newScriptedCluster(t).clusterMap
+	layout := clusterMap.GetLayout(clusterMap.HashPath(scenarioPath))
+	armed := &ReadReply{Role: Role{Suspension: suspension.Report{TopologyTerm: 1, Term: 1}}}
+	for armedPosition, expected := range map[int]bool{1: false, 2: true} {
+		e := evidence{clusterMap: clusterMap, layout: &layout, hasStrictQuorumTimedOut: true}
+		for stripe := range placement.StripeCount {
+			for position := range 2 {
+				e.addReply(layout.GetNode(stripe, position), new(ReadRequest), new(ReadReply))
+			}
+		}
+		e.addReply(layout.GetNode(0, armedPosition), new(ReadRequest), armed)
+		require.Equal(t, expected, e.isReturnable(e.candidates[0]), "position %d is armed", armedPosition)
+	}
 }

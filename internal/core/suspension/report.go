@@ -169,6 +169,22 @@ func (e *Evidence) PermitsRead(primaries [placement.StripeCount]placement.GroupI
 	return active == answered
 }
 
+// SelectUnarmedVoters returns those of voters that may count toward a read quorum that is not strict, which can
+// miss a pair. A liar that claims to be armed removes only itself.
+func (e *Evidence) SelectUnarmedVoters(
+	primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet,
+) placement.VoterSet {
+	for stripe, members := range voters {
+		reports := e.findGroup(primaries[stripe])
+		for member := range members.All() {
+			if reports != nil && reports.reports[member].IsArmed() {
+				voters[stripe] = voters[stripe].Remove(member)
+			}
+		}
+	}
+	return voters
+}
+
 // hasCurrentQuorum reports whether 4 of members are not suspended in a term above which none was installed.
 func (e *Evidence) hasCurrentQuorum(reports *groupReports, members placement.MemberSet) bool {
 	var previous Report

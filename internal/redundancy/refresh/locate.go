@@ -73,7 +73,8 @@ func (d *Dealer) locateValue(ctx context.Context, path string, filter WriteFilte
 				s.addHolder(nodes[index], &replies[index])
 			}
 		}
-		s.isFresh = terms.PermitsRead(s.layout.Primaries, voters) || !terms.IsArmed() && s.layout.IsReadQuorum(voters)
+		s.isFresh = terms.PermitsRead(s.layout.Primaries, voters) ||
+			s.layout.IsReadQuorum(terms.SelectUnarmedVoters(s.layout.Primaries, voters))
 		return s, nil
 	}
 	return nil, fmt.Errorf("%w: no read quorum answered: %w", ErrUnavailable, callErr)

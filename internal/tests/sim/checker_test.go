@@ -238,7 +238,8 @@ func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout)
 	}
 	terms := c.world.collectReports(path.key.GetRange())
 	permitsRead := func(voters placement.VoterSet) bool {
-		return terms.PermitsRead(layout.Primaries, voters) || !terms.IsArmed() && layout.IsReadQuorum(voters)
+		return terms.PermitsRead(layout.Primaries, voters) ||
+			layout.IsReadQuorum(terms.SelectUnarmedVoters(layout.Primaries, voters))
 	}
 	if permitsRead(belowFloor) || permitsRead(belowLatest) || permitsRead(belowVersion) {
 		c.reportViolation(errStaleQuorum, "%s in groups %v: lower floors %010b, lower proposals %010b, lower versions %010b",
