@@ -11,8 +11,8 @@ import (
 type installation struct {
 	*Worker
 	clusterMap *placement.Map
-	// quorum selects the groups: all in [suspension.PhaseArming], and otherwise those of its topology, except in a
-	// tolerable set of sites outside requiredSites.
+	// quorum selects the groups: all if its phase changes the topology, and otherwise those of its topology, except
+	// in a tolerable set of sites outside requiredSites.
 	quorum        *suspension.State
 	requiredSites placement.SiteSet
 	isHeld        nodeFilter
@@ -38,7 +38,7 @@ func (i *installation) runPass(ctx context.Context, isCounted nodeFilter) (surve
 		isMissing := func(group placement.GroupID) bool {
 			return survey.countMembers(group, isCounted) < placement.WriteMemberCount
 		}
-		if i.quorum.Phase == suspension.PhaseArming {
+		if i.quorum.Phase.ChangesTopology() {
 			return !hasPresentGroup(i.clusterMap, isMissing)
 		}
 		topology := &i.quorum.Topology
@@ -56,6 +56,6 @@ func (i *installation) runPass(ctx context.Context, isCounted nodeFilter) (surve
 // intersectsTopology reports whether the quorum includes a group of each quorum of the topology of previous.
 func (i *installation) intersectsTopology(previous *suspension.State) bool {
 	isPresent := func(group placement.GroupID) bool { return !i.clusterMap.IsRemoved(group) }
-	return i.quorum.Phase != suspension.PhaseArming || !previous.IsArmed() ||
+	return !i.quorum.Phase.ChangesTopology() || !previous.IsArmed() ||
 		!previous.Topology.IsTolerable(previous.Topology.SelectSites(i.clusterMap, isPresent))
 }

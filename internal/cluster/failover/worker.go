@@ -93,7 +93,8 @@ func (w *Worker) runStep(ctx context.Context, clusterMap *placement.Map) {
 	w.surveyedAt = w.Runtime.GetTime()
 	survey := w.SurveyNodes(ctx, clusterMap, clusterMap.AllNodes(), w.createRequest(clusterMap), nil)
 	w.learnRegister(survey.GetWitnessed())
-	if w.observeGroups(clusterMap, survey); !w.known.State.Topology.IsInMap(clusterMap) {
+	w.observeGroups(clusterMap, survey)
+	if state := &w.known.State; !state.Topology.IsInMap(clusterMap) || !state.NextTopology.IsInMap(clusterMap) {
 		return // The map of this process is outdated.
 	}
 	if _, isNeeded := w.planTerm(clusterMap, &w.known); isNeeded {
@@ -164,8 +165,8 @@ func hasPresentGroup(clusterMap *placement.Map, isMatch func(placement.GroupID) 
 func (w *Worker) planTerm(clusterMap *placement.Map, current *suspension.Register) (suspension.State, bool) {
 	first, isNeeded := current.State.PlanTerm(clusterMap, &w.observed)
 	if state := &current.State; !isNeeded && state.Term != 0 && state.Phase.IsFirst() && current.Promise > state.Term {
-		return *state, state.Phase == suspension.PhaseArming && w.observed.AreAllGroupsUp ||
-			state.Phase != suspension.PhaseArming && state.Topology.IsTolerable(w.observed.DownSites)
+		return *state, state.Phase.ChangesTopology() && w.observed.AreAllGroupsUp ||
+			!state.Phase.ChangesTopology() && state.Topology.IsTolerable(w.observed.DownSites)
 	}
 	return first, isNeeded
 }

@@ -23,13 +23,14 @@ func (s *State) IsRequired(clusterMap *placement.Map, observed *Observation) boo
 // PlanTerm returns the first state of a term that should follow s, without its terms, if one should.
 // Any result is safe if s is the highest state of a quorum that has promised that term.
 func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (first State, isNeeded bool) {
-	if planned := PlanTopology(clusterMap); s.Sites == 0 && planned != s.Topology && observed.AreAllGroupsUp {
-		return State{Phase: PhaseArming, Topology: planned}, true
+	first = State{Sites: s.Sites, TopologyTerm: s.TopologyTerm, Topology: s.Topology}
+	if next := PlanTopology(clusterMap); s.Sites == 0 && next != s.GetFinalTopology() && observed.AreAllGroupsUp {
+		first.Phase, first.NextTopology = PhaseAnnouncing, next
+		return first, true
 	}
-	if !s.IsArmed() || s.Phase == PhaseArming || !s.Topology.IsTolerable(observed.DownSites) {
+	if !s.IsArmed() || s.Phase.ChangesTopology() || !s.Topology.IsTolerable(observed.DownSites) {
 		return State{}, false
 	}
-	first = State{Sites: s.Sites, TopologyTerm: s.TopologyTerm, Topology: s.Topology}
 	isRequired, isOpen := s.IsRequired(clusterMap, observed), s.Phase == PhaseOpening || s.Phase == PhaseActive
 	// Sites that fail within seconds of each other share a term.
 	if sites := s.Sites | observed.DownSites; isRequired && s.Topology.IsTolerable(sites) {

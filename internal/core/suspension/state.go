@@ -5,7 +5,7 @@
 // installed once 8 members of each group hold it at one instant, except in a tolerable set of sites. Any 3 sites
 // of 2 regions are no such set, so they include one that holds each installed state.
 //
-// docs/failover.md specifies the protocol. model/suspension.pml and model/suspension_order.pml check it.
+// docs/failover.md specifies the protocol, and model/suspension*.pml check it.
 package suspension
 
 import (
@@ -19,10 +19,14 @@ import (
 // Phase orders the states of one term. A phase follows the installation of the previous one.
 type Phase uint8
 
-// A term runs through one of these sequences: arming and closed; opening and active; or closing, merging and closed.
+// A term runs through one of these sequences: announcing, arming and closed; opening and active; or closing, merging
+// and closed.
 const (
-	// PhaseArming changes the topology, and is installed only on all groups.
-	PhaseArming Phase = iota
+	// PhaseAnnouncing keeps the previous topology, under which a higher term can still open a suspension until
+	// this phase is installed. Reads must not use the next topology before that.
+	PhaseAnnouncing Phase = iota
+	// PhaseArming changes the topology.
+	PhaseArming
 	// PhaseOpening fences the readers of the suspended groups. No vote of a pair counts.
 	PhaseOpening
 	// PhaseActive makes each pair the only quorum of its keys.
@@ -37,11 +41,14 @@ const (
 )
 
 func (p Phase) String() string {
-	return [phaseCount]string{"arming", "opening", "active", "closing", "merging", "closed"}[p]
+	return [phaseCount]string{"announcing", "arming", "opening", "active", "closing", "merging", "closed"}[p]
 }
 
-// IsFirst reports whether p starts its term.
-func (p Phase) IsFirst() bool { return p == PhaseArming || p.IsFenced() }
+// IsFirst reports whether p can start a term. It is then installed only on nodes without a higher promise.
+func (p Phase) IsFirst() bool { return p.ChangesTopology() || p.IsFenced() }
+
+// ChangesTopology reports whether p is installed only on all groups, and no suspension follows it.
+func (p Phase) ChangesTopology() bool { return p == PhaseAnnouncing || p == PhaseArming }
 
 // IsFenced reports whether the keys with a pair have no write quorum in p.
 func (p Phase) IsFenced() bool { return p == PhaseOpening || p == PhaseClosing }
@@ -57,6 +64,8 @@ type State struct {
 	// TopologyTerm is the term that set Topology. Both are zero if no suspension can open.
 	TopologyTerm placement.Term
 	Topology     Topology
+	// NextTopology is that of the successor in [PhaseAnnouncing], and otherwise zero.
+	NextTopology Topology
 }
 
 // Code implements [codec.Message].
@@ -68,7 +77,9 @@ func (s *State) Code(c *codec.Codec) {
 	codec.Uint(c, &s.Sites)
 	codec.Uint(c, &s.AbsentSites)
 	codec.Uint(c, &s.TopologyTerm)
-	s.Topology.Code(c)
+	if s.Topology.Code(c); s.Phase == PhaseAnnouncing {
+		s.NextTopology.Code(c)
+	}
 }
 
 // IsAbove reports whether s supersedes other.
@@ -91,10 +102,21 @@ func (s *State) GetSuccessor() (next State, hasSuccessor bool) {
 		return next, false
 	case s.Phase.IsFenced():
 		next.Phase++
+	case s.Phase == PhaseAnnouncing:
+		next = State{Phase: PhaseArming, Topology: s.NextTopology}
+		next.SetTerm(s.Term)
 	default:
 		next.Phase, next.Sites, next.AbsentSites = PhaseClosed, s.AbsentSites, 0
 	}
 	return next, true
+}
+
+// GetFinalTopology returns the topology at the end of the term of s.
+func (s *State) GetFinalTopology() Topology {
+	if s.Phase == PhaseAnnouncing {
+		return s.NextTopology
+	}
+	return s.Topology
 }
 
 // IsSuspended reports whether group may lack acknowledged writes of a pair.

@@ -124,14 +124,16 @@ func TestPlanTerm(t *testing.T) {
 		return Observation{DownSites: sites, FailedSites: sites, AbsentSites: sites, AreAllGroupsUp: sites == 0}
 	}
 	closed, active := newState(clusterMap, 1, PhaseClosed, 0), newState(clusterMap, 2, PhaseActive, twoOfA)
+	announcing := *newState(clusterMap, 2, PhaseAnnouncing, 0)
 	testCases := []struct {
 		name     string
 		state    *State
 		observed Observation
 		expected string
 	}{
-		{"a new cluster", new(State), observeFailure(0), "arming 0 0"},
+		{"a new cluster", new(State), observeFailure(0), "announcing 0 0"},
 		{"a new cluster without a site", new(State), observeFailure(1), ""},
+		{"a failed region during a change of the topology", &announcing, observeFailure(regionA), ""},
 		{"one failed site", closed, observeFailure(1), ""},
 		{"a brief outage", closed, Observation{DownSites: regionA, AbsentSites: regionA}, ""},
 		{"a failed region", closed, observeFailure(regionA), "opening 111 0"},
@@ -155,6 +157,28 @@ func TestPlanTerm(t *testing.T) {
 			}
 			require.Equal(t, testCase.expected, actual)
 		})
+	}
+}
+
+func TestTopologyChangesOnlyAfterItsAnnouncement(t *testing.T) {
+	clusterMap := newTestMap(t, "aabbcc")
+	closed := newState(clusterMap, 1, PhaseClosed, 0)
+	siteMap := clusterMap.CreateSuccessor()
+	require.NoError(t, siteMap.SetSurvivalGoal(placement.GoalSite))
+	for _, nextMap := range []*placement.Map{siteMap, newTestMap(t, "aabbccc")} {
+		first, isNeeded := closed.PlanTerm(nextMap, &Observation{AreAllGroupsUp: true})
+		require.True(t, isNeeded)
+		first.SetTerm(2)
+		var decoded State
+		require.NoError(t, codec.Decode(codec.Encode(&first), &decoded))
+		require.Equal(t, first, decoded)
+		require.Equal(t, Report{TopologyTerm: 1, Term: 2, Phase: PhaseAnnouncing, Region: 1},
+			first.CreateReport(nextMap, 0))
+
+		arming, _ := first.GetSuccessor()
+		require.Equal(t, PlanTopology(nextMap), arming.Topology)
+		require.Equal(t, nextMap != siteMap, arming.TopologyTerm == 2)
+		require.Equal(t, nextMap != siteMap, arming.IsArmed())
 	}
 }
 

@@ -38,7 +38,7 @@ func (r *Report) getSuspensionState() *suspension.State {
 // IsGoalApplied reports whether the suspension state has the goal and the groups of the cluster map.
 func (r *Report) IsGoalApplied() bool {
 	state := r.getSuspensionState()
-	isArming := state.Term != 0 && state.Phase == suspension.PhaseArming
+	isArming := state.Term != 0 && state.Phase.ChangesTopology()
 	return !isArming && state.Topology == suspension.PlanTopology(r.clusterMap)
 }
 
@@ -55,7 +55,7 @@ func (r *Report) describeFailover() Failover {
 	state := r.getSuspensionState()
 	failover := Failover{
 		SurvivalGoal: r.clusterMap.GetSurvivalGoal(), Description: r.clusterMap.DescribeSurvivalGoal(),
-		IsArmed:        state.IsArmed() && state.Phase != suspension.PhaseArming,
+		IsArmed:        state.IsArmed() && !state.Phase.ChangesTopology(),
 		SuspendedSites: append([]string{}, r.clusterMap.ListSiteNames(state.Sites)...),
 	}
 	if state.Sites != 0 {
