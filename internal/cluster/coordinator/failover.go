@@ -93,42 +93,54 @@ func (c *Coordinator) refreshState(ctx context.Context, path string) {
 		return
 	}
 	clusterMap := c.clusterMap.Get()
-	primaries := clusterMap.GetPrimaries(clusterMap.HashPath(path))
+	layout := clusterMap.GetLayout(clusterMap.HashPath(path))
+	primaries := layout.Primaries
 	voters := slices.DeleteFunc(slices.Collect(clusterMap.AllNodes()), func(node placement.NodeID) bool {
 		return !slices.Contains(primaries[:], node.Group) || !c.pool.GetPeerState(node).IsReachable
 	})
-	// A pair that has answered with its active state needs no answer of the suspended groups.
-	isActive := func(survey failover.Survey) bool {
+	// A pair that has answered with its active state needs no answer of the suspended groups. A write quorum of 3
+	// groups includes a holder of each installed state.
+	isSufficient := func(survey failover.Survey) bool {
 		state := survey.GetWitnessed().State
 		return state.Phase == suspension.PhaseActive && state.GetSuspendedStripes(clusterMap, primaries).Count() ==
-			placement.SuspendedStripeCount && !state.IsSameAs(hint.state.Load())
+			placement.SuspendedStripeCount && !state.IsSameAs(hint.state.Load()) ||
+			layout.IsWriteQuorum(selectVoters(&layout, func(node placement.NodeID) bool {
+				return survey[node.Group][node.Member] != nil
+			}))
 	}
 	survey := failover.Surveyor{Pool: c.pool, Runtime: c.runtime}.SurveyNodes(
-		ctx, clusterMap, slices.Values(voters), new(suspension.Request), isActive)
+		ctx, clusterMap, slices.Values(voters), new(suspension.Request), isSufficient)
 	if state := survey.GetWitnessed().State; state.Term != 0 && !state.IsSameAs(hint.state.Load()) {
 		hint.state.Store(&state)
 	}
 	hint.surveyedAt.Store(max(c.getUptime(), 1))
 }
 
-// prepareBallot refreshes the state if path has no reachable write quorum under the estimated one.
+// prepareBallot refreshes the state unless path has a write quorum under the estimated one, of nodes that have
+// answered this client. A ballot under the wrong pair would pass its command to a relay, which may be suspended.
 func (c *Coordinator) prepareBallot(ctx context.Context, path string) {
 	clusterMap := c.getMapWithPairs()
 	if clusterMap.SurvivalGoal == "" {
 		return
 	}
 	layout := clusterMap.GetLayout(clusterMap.HashPath(path))
-	var reachable placement.VoterSet
+	if !layout.IsWriteQuorum(selectVoters(&layout, func(node placement.NodeID) bool {
+		state := c.pool.GetPeerState(node)
+		return state.IsReachable && state.RoundTripTime != 0
+	})) {
+		c.refreshState(ctx, path)
+	}
+}
+
+func selectVoters(layout *placement.Layout, isSelected func(placement.NodeID) bool) (voters placement.VoterSet) {
 	for stripe, group := range layout.Primaries {
 		for member := range placement.AllMembers.All() {
-			if c.pool.GetPeerState(placement.NodeID{Group: group, Member: member}).IsReachable {
-				reachable[stripe] = reachable[stripe].Add(member)
+			if isSelected(placement.NodeID{Group: group, Member: member}) {
+				voters[stripe] = voters[stripe].Add(member)
 			}
 		}
 	}
-	if !layout.IsWriteQuorum(reachable) {
-		c.refreshState(ctx, path)
-	}
+	return voters
 }
 
 func (e *execution) getPair(clusterMap *placement.Map) placement.Pair {
