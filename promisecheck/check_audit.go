@@ -32,6 +32,12 @@ func requireClaims(r *record, v *verdict, names ...string) {
 	}
 }
 
+func requireAuditedPuts(r *record, v *verdict) {
+	if putCount := countOperations(r, operation.isAcknowledgedPut); r.Audit.History.Writes < putCount {
+		v.addViolation("the audit covers %d writes, but %d puts were acknowledged", r.Audit.History.Writes, putCount)
+	}
+}
+
 // checkLostLogs requires each gap to belong to a disk that the scenario destroyed, and to end with that loss.
 func checkLostLogs(r *record, v *verdict) {
 	for _, gap := range r.Audit.Gaps {

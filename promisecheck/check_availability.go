@@ -17,13 +17,18 @@ func isInMinority(w window, o operation) bool {
 // it does not for a path whose writer was interrupted, so only static paths count.
 func mustBeAnswered(w window, o operation) bool {
 	if w.Fault == faultTwoSitesDown || w.Fault == faultDeadHomes {
-		return o.Kind == kindGet && o.isInDirectory(staticDirectory)
+		return isUncontendedRead(o)
 	}
 	return o.ShortTimeout == 0 && !isInMinority(w, o)
 }
 
 // checkAvailability requires an answer to every promised operation in the windows of faults.
 func checkAvailability(faults ...faultKind) func(*record, *verdict) {
+	return checkRequiredAnswers(mustBeAnswered, faults...)
+}
+
+// checkRequiredAnswers requires an answer to each operation in the windows of faults that satisfies isRequired.
+func checkRequiredAnswers(isRequired func(window, operation) bool, faults ...faultKind) func(*record, *verdict) {
 	return func(r *record, v *verdict) {
 		for _, w := range r.Windows {
 			if !slices.Contains(faults, w.Fault) {
@@ -31,7 +36,7 @@ func checkAvailability(faults ...faultKind) func(*record, *verdict) {
 			}
 			answeredCount, requiredCount := 0, 0
 			for _, o := range r.Operations {
-				if !w.containsOperation(o) || !mustBeAnswered(w, o) {
+				if !w.containsOperation(o) || !isRequired(w, o) {
 					continue
 				}
 				requiredCount++

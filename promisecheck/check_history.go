@@ -57,9 +57,9 @@ func checkValues(r *record, v *verdict) {
 	}
 	v.addEvidence(countOperations(r, operation.hasReturnedValue), "values compared")
 	v.addEvidence(countOperations(r, func(o operation) bool {
-		_, isInRepair := findWindow(r, o, faultRackLost, faultGroupSplit)
-		return isInRepair && o.isAcknowledgedPut() && o.Version > 1
-	}), "rewrites during repair")
+		_, isInFault := findWindow(r, o, faultRackLost, faultGroupSplit, faultRegionIsolated)
+		return isInFault && o.isAcknowledgedPut() && o.Version > 1
+	}), "rewrites during repair or a partition")
 }
 
 func checkWritesApplyOnce(r *record, v *verdict) {

@@ -68,9 +68,7 @@ func checkSecrecy(r *record, v *verdict) {
 	if node != 1 || group != 4 || site != 4 {
 		v.addViolation("the worst ranks are %d, %d and %d, not 1, 4 and 4", node, group, site)
 	}
-	if putCount := countOperations(r, operation.isAcknowledgedPut); r.Audit.History.Writes < putCount {
-		v.addViolation("the audit covers %d writes, but %d puts were acknowledged", r.Audit.History.Writes, putCount)
-	}
+	requireAuditedPuts(r, v)
 	for path, counts := range r.ShareCounts {
 		for name, count := range counts {
 			if count > 1 {

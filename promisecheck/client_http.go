@@ -93,6 +93,10 @@ func buildPutBody(value []byte) map[string]any {
 func (g *gatewayClient) executeOperation(o *operation) {
 	method, resource, body := http.MethodGet, "data/"+o.Path, any(nil)
 	switch o.Kind {
+	case kindGet:
+		if o.RequestedVersion != 0 {
+			resource += "?version=" + strconv.Itoa(o.RequestedVersion)
+		}
 	case kindPut, kindCheckAndSet:
 		fields := buildPutBody(encodeValue(o.Path, o.ValueID))
 		if o.Kind == kindCheckAndSet {

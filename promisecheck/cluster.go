@@ -25,6 +25,7 @@ type cluster struct {
 	abort     context.CancelCauseFunc
 	binary    string
 	directory string
+	siteCount int
 }
 
 type commandResult struct {

@@ -78,6 +78,7 @@ func newFixture() *fixture {
 	for _, name := range []string{"final static", "final hot", "final churn", "final hidden", "final undo"} {
 		f.getOperation(name).IsFinal = true
 	}
+	f.addVersionReads()
 	f.addStatuses()
 	f.addDisks()
 
@@ -94,10 +95,53 @@ func newFixture() *fixture {
 	f.Audit.History.Writes, f.Audit.History.Repairs, f.Audit.History.Merges = 9, 9, 1
 	for _, topic := range []probeTopic{
 		topicInput, topicTokens, topicCertificates, topicBackup, topicPlaintext, topicAudit, topicAnyEight,
-		topicExpiry, topicShipping,
+		topicExpiry, topicShipping, topicVersions,
 	} {
 		f.Probes = append(f.Probes, probe{topic, "probe", "0", "0"})
 	}
+	return f
+}
+
+// addVersionReads reads the versions 3, 2 and 1 of testHotPath, whose latest is 4.
+func (f *fixture) addVersionReads() {
+	f.VersionReads = []operation{
+		{Kind: kindGet, Path: testHotPath, RequestedVersion: 3, Outcome: outcomeSuccess, Version: 3, ValueID: 5},
+		{Kind: kindGet, Path: testHotPath, RequestedVersion: 2, Outcome: outcomeSuccess, Version: 2, ValueID: 3},
+		{Kind: kindGet, Path: testHotPath, RequestedVersion: 1, Outcome: outcomeNotFound},
+	}
+}
+
+// newRegionFixture extends newFixture by the windows of the region scenario. Site 5 is outside the failed region.
+func newRegionFixture(goal survivalGoal) *fixture {
+	f := newFixture()
+	f.SurvivalGoal, f.Audit.Gaps, f.Audit.History.Writes = goal, nil, 99
+	const path = warmDirectory + "/0"
+	version := 0
+	for _, fault := range []faultKind{faultRegionIsolated, faultRegionKilled, faultSiteRestarted} {
+		appendOutside := func(name string, kind operationKind, path string, result outcome, version, valueID int) {
+			f.appendOperation(fmt.Sprint(name, ", ", fault), fault, kind, path, result, version, valueID)
+			f.Operations[len(f.Operations)-1].Site = 5
+		}
+		if fault != faultSiteRestarted {
+			for range maxFailoverDuration / time.Second {
+				appendOutside("early put", kindPut, path, outcomeRefused, unknownVersion, 30)
+			}
+		}
+		version++
+		appendOutside("static get", kindGet, testStaticPath, outcomeSuccess, 1, 1)
+		appendOutside("late put", kindPut, path, outcomeSuccess, version, 30+version)
+		if fault == faultRegionIsolated {
+			f.appendOperation("inside put", fault, kindPut, testStaticPath, outcomeRefused, unknownVersion, 40)
+			f.appendOperation("inside get", fault, kindGet, testStaticPath, outcomeRefused, unknownVersion, 0)
+			appendOutside("rewrite", kindPut, path, outcomeSuccess, 2, 32)
+			version++
+		}
+	}
+	if goal == goalSite {
+		f.setResult("inside get", outcomeSuccess, 1, 1)
+	}
+	f.appendOperation("final warm", "", kindGet, path, outcomeSuccess, version, 30+version)
+	f.getOperation("final warm").IsFinal = true
 	return f
 }
 

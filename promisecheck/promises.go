@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 type promise struct {
 	name, statement string
 	check           func(*record, *verdict)
@@ -15,6 +17,7 @@ var checkedPromises = []promise{
 	{"any-8", "16 nodes hold a share each, and any 8 of them recover the secret", checkAnyEightShares},
 	{"listing", "a listing reflects every acknowledged put and delete, in byte order", checkListings},
 	{"soft-delete", "a deleted secret is kept through all faults, until it is restored or expires", checkSoftDeletion},
+	{"versions", "the last 3 versions survive all faults, and older or destroyed ones do not", checkRetainedVersions},
 	{"minority", "an isolated site answers nothing", checkMinority},
 	{"rack-loss", "no request fails while nodes of one group are lost, split or damaged", checkAvailability(faultRackLost, faultGroupSplit, faultBadDisks)},
 	{"one-site-down", "reads and writes continue with one site down", checkAvailability(faultSiteDown, faultSiteIsolated)},
@@ -51,4 +54,22 @@ var unobservedPromises = []string{
 	"rights against a modified client, fencing of a replaced machine, draining or removing a group",
 	"the Go library, Vault's clients, PATCH, metadata deletion, paged listings, monitoring and upgrades",
 	"every figure of latency, throughput, memory and scale",
+}
+
+// regionPromises come from docs/failover.md, and from checkedPromises.
+var regionPromises = append([]promise{
+	{"region-down", "the other regions read, and under the goal region write from 15 s on", checkRegionAvailability},
+	{"region-minority", "an isolated region stores no put; under the goal region it never answers", checkIsolatedRegion},
+	{"region-audit", "the audit proves an outage that lost no disk", checkCompleteAudit},
+}, selectPromises(
+	"linearizable", "values", "at-most-once", "no-loss", "listing", "versions", "convergence", "accusations",
+)...)
+
+var unobservedRegionPromises = []string{
+	"a region that flaps, returns with old disks or is lost for good, and a change of the goal",
+}
+
+func selectPromises(names ...string) []promise {
+	isExcluded := func(p promise) bool { return !slices.Contains(names, p.name) }
+	return slices.DeleteFunc(slices.Clone(checkedPromises), isExcluded)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +70,18 @@ var violationsByPromise = map[string]mutations{
 	"soft-delete": {
 		"not restored": func(f *fixture) { f.setResult("final hidden", outcomeNotFound, 1, 0) },
 		"no expiry":    func(f *fixture) { f.failProbe(topicExpiry) },
+	},
+	"versions": {
+		"lost version":              func(f *fixture) { f.VersionReads[1].Outcome = outcomeNotFound },
+		"unreadable version":        func(f *fixture) { f.VersionReads[2].Outcome = outcomeRefused },
+		"value of another version":  func(f *fixture) { f.VersionReads[1].ValueID = 2 },
+		"value of a refused put":    func(f *fixture) { f.VersionReads[0].ValueID = 7 },
+		"latest instead of the one": func(f *fixture) { f.VersionReads[0].Version, f.VersionReads[0].ValueID = 4, 8 },
+		"two evicted versions stay": func(f *fixture) {
+			f.getOperation("final hot").Version = 6
+			f.VersionReads = f.VersionReads[:2]
+		},
+		"destroyed version stays": func(f *fixture) { f.failProbe(topicVersions) },
 	},
 	"degraded-reads": {
 		"refused get":       refuseOperation("degraded get"),
@@ -146,7 +159,43 @@ var violationsByPromise = map[string]mutations{
 
 func TestCorrectRecordPasses(t *testing.T) {
 	var output strings.Builder
-	require.True(t, printReport(&output, &newFixture().record), output.String())
+	require.True(t, printReport(&output, scenarioPlans[0], &newFixture().record), output.String())
+	for _, goal := range []survivalGoal{goalSite, goalRegion} {
+		output.Reset()
+		require.True(t, printReport(&output, scenarioPlans[1], &newRegionFixture(goal).record), output.String())
+	}
+}
+
+func TestRegionChecksRejectDoctoredRecords(t *testing.T) {
+	answerInside := func(f *fixture) { f.setResult("inside get", outcomeSuccess, 1, 1) }
+	testCases := []struct {
+		name   string
+		goal   survivalGoal
+		mutate func(*fixture)
+		check  func(*record, *verdict)
+	}{
+		{"read in a partition", goalSite, refuseOperation("static get, region isolated"), checkRegionAvailability},
+		{"read after a kill", goalSite, refuseOperation("static get, region killed"), checkRegionAvailability},
+		{"put in a partition", goalRegion, refuseOperation("late put, region isolated"), checkRegionAvailability},
+		{"put after a kill", goalRegion, refuseOperation("late put, region killed"), checkRegionAvailability},
+		{"put after a restart", goalRegion, refuseOperation("late put, " + string(faultSiteRestarted)),
+			checkRegionAvailability},
+		{"answer inside", goalRegion, answerInside, checkIsolatedRegion},
+		{"no answer inside", goalSite, refuseOperation("inside get"), checkIsolatedRegion},
+		{"put inside", goalSite, func(f *fixture) { f.getOperation("inside put").Outcome = outcomeSuccess },
+			checkIsolatedRegion},
+		{"reconstructed claim", goalSite, func(f *fixture) { f.setClaimStatus("matching", "reconstructed") },
+			checkCompleteAudit},
+		{"gap", goalSite, func(f *fixture) { f.Audit.Gaps = make([]auditGap, 1) }, checkCompleteAudit},
+		{"unaudited writes", goalSite, func(f *fixture) { f.Audit.History.Writes = 1 }, checkCompleteAudit},
+	}
+	for _, testCase := range testCases {
+		f := newRegionFixture(testCase.goal)
+		testCase.mutate(f)
+		var v verdict
+		testCase.check(&f.record, &v)
+		require.NotEmpty(t, v.violations, testCase.name)
+	}
 }
 
 func TestEachCheckRejectsDoctoredRecords(t *testing.T) {
@@ -166,7 +215,7 @@ func TestEachCheckRejectsDoctoredRecords(t *testing.T) {
 }
 
 func TestNoCheckPassesWithoutEvidence(t *testing.T) {
-	for _, p := range checkedPromises {
+	for _, p := range slices.Concat(checkedPromises, regionPromises) {
 		var v verdict
 		p.check(&record{}, &v)
 		require.NotEmpty(t, v.violations, p.name)
@@ -203,7 +252,7 @@ func TestStarvationIsLabelledAndStillFails(t *testing.T) {
 		lastWindow := &f.Windows[len(f.Windows)-1]
 		lastWindow.End, lastWindow.CPUPressure = f.getEndTime(), pressure
 		var output strings.Builder
-		require.False(t, printReport(&output, &f.record))
+		require.False(t, printReport(&output, scenarioPlans[0], &f.record))
 		require.Regexp(t, expected, output.String())
 	}
 }

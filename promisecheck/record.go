@@ -21,11 +21,16 @@ const (
 
 // A record holds all observations of one run. Its times count from the start of the run.
 type record struct {
+	// SurvivalGoal is set by the region scenario.
+	SurvivalGoal survivalGoal
+
 	Operations []operation
-	Windows    []window
-	Statuses   []statusSample
-	Probes     []probe
-	Recoveries []recovery
+	// VersionReads follow the final reads. They are not in Operations, because they return replaced values.
+	VersionReads []operation
+	Windows      []window
+	Statuses     []statusSample
+	Probes       []probe
+	Recoveries   []recovery
 	// Audit covers the whole run, FirstAudit the time before any disk is lost, and EarlyAudit the
 	// time before members of one group lose their disks together.
 	Audit, FirstAudit, EarlyAudit auditReport
@@ -64,13 +69,14 @@ const unknownVersion = -1
 
 // An operation is one request of a client, with its result.
 type operation struct {
-	Kind            operationKind
-	Path            string // A directory for kindList.
-	Site            int
-	UsesCLI         bool
-	ShortTimeout    time.Duration // If not 0, the CLI gives up after it, usually in mid-protocol.
-	ExpectedVersion int           // The condition of kindCheckAndSet, and through HTTP of kindUndelete and kindDestroy.
-	IsFinal         bool          // A get after the last write and the last fault.
+	Kind             operationKind
+	Path             string // A directory for kindList.
+	Site             int
+	UsesCLI          bool
+	ShortTimeout     time.Duration // If not 0, the CLI gives up after it, usually in mid-protocol.
+	ExpectedVersion  int           // The condition of kindCheckAndSet, and through HTTP of kindUndelete and kindDestroy.
+	RequestedVersion int           // If not 0, an HTTP get reads this version instead of the latest.
+	IsFinal          bool          // A get after the last write and the last fault.
 
 	Start, End  time.Duration
 	Outcome     outcome
@@ -124,6 +130,10 @@ const (
 	faultSlowNodes    faultKind = "slow nodes"
 	faultDeaths       faultKind = "successive deaths"
 	faultNoCollector  faultKind = "collector down"
+
+	faultRegionIsolated faultKind = "region isolated"
+	faultRegionKilled   faultKind = "region killed"
+	faultSiteRestarted  faultKind = "region killed and site restarted"
 )
 
 // A window is a period of one fault. The fault lasts until each operation that started in the
@@ -133,6 +143,7 @@ type window struct {
 	Fault        faultKind
 	Start, End   time.Duration
 	IsolatedSite int // Valid for faultSiteIsolated.
+	FailedRegion int // Valid for the faults of a region.
 	// CPUPressure is the fraction of the window in which a runnable task waited for a processor.
 	CPUPressure float64
 }
@@ -202,6 +213,7 @@ const (
 	topicExpiry       probeTopic = "expiry"
 	topicShipping     probeTopic = "log shipping"
 	topicAnyEight     probeTopic = "any 8 shares"
+	topicVersions     probeTopic = "versions"
 )
 
 // A recovery is the result of `sharevault recover --all` on the stopped disks of Sites.

@@ -41,7 +41,7 @@ func (r *recorder) beginOperation(o *operation) bool {
 	defer r.mutex.Unlock()
 	for {
 		r.requestCount++
-		if o.Site = r.requestCount % siteCount; !slices.Contains(r.disabledSites, o.Site) {
+		if o.Site = r.requestCount % r.cluster.siteCount; !slices.Contains(r.disabledSites, o.Site) {
 			break
 		}
 	}

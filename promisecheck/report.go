@@ -31,9 +31,9 @@ func (v *verdict) addEvidence(count int, description string) {
 }
 
 // printReport prints one line for each promise, and returns whether all checked ones hold.
-func printReport(output io.Writer, r *record) bool {
+func printReport(output io.Writer, plan scenarioPlan, r *record) bool {
 	isPassed := true
-	for _, p := range checkedPromises {
+	for _, p := range plan.checkedPromises {
 		var v verdict
 		p.check(r, &v)
 		result := "PASS"
@@ -51,7 +51,7 @@ func printReport(output io.Writer, r *record) bool {
 			fmt.Fprintf(output, "%10s - and %d more\n", "", omittedCount)
 		}
 	}
-	for _, statement := range unobservedPromises {
+	for _, statement := range plan.unobservedPromises {
 		fmt.Fprintf(output, "%-10s %s\n", "UNOBSERVED", statement)
 	}
 	if r.AbortReason != "" {

@@ -21,17 +21,41 @@ type scenario struct {
 	gapEndedAt time.Time
 }
 
-// recordScenario runs a cluster in directory through all faults, and leaves it stopped.
-func recordScenario(parent context.Context, binary, directory string, rate float64, seed uint64) *record {
+// A scenarioPlan describes one cluster, its faults, and the promises that its record must satisfy.
+type scenarioPlan struct {
+	name      string
+	siteCount int
+	// applyFaults starts the cluster, and leaves it stopped.
+	applyFaults        func(*scenario, runOptions)
+	checkedPromises    []promise
+	unobservedPromises []string
+}
+
+var scenarioPlans = []scenarioPlan{
+	{"site", siteCount, (*scenario).applySiteFaults, checkedPromises, unobservedPromises},
+	{"region", regionCount * sitesPerRegion, (*scenario).applyRegionFaults, regionPromises, unobservedRegionPromises},
+}
+
+// recordScenario executes plan on a cluster in directory.
+func recordScenario(parent context.Context, plan scenarioPlan, directory string, options runOptions) *record {
 	ctx, abort := context.WithCancelCause(parent)
 	defer abort(nil)
-	s := &scenario{cluster: &cluster{ctx, abort, binary, filepath.Join(directory, "cluster")}}
+	s := &scenario{cluster: &cluster{ctx, abort, options.binary, filepath.Join(directory, "cluster"), plan.siteCount}}
 	s.recorder = &recorder{
 		cluster: s.cluster, startTime: time.Now(), inFlight: map[*operation]bool{}, latestVersions: map[string]int{},
 	}
+	plan.applyFaults(s, options)
+	s.record.Operations = s.recorder.operations
+	if ctx.Err() != nil {
+		s.record.AbortReason = context.Cause(ctx).Error()
+	}
+	return &s.record
+}
 
+// applySiteFaults fails nodes, racks and sites under the default survival goal.
+func (s *scenario) applySiteFaults(options runOptions) {
 	s.runSteps(step{"start the cluster and store secrets", s.startCluster})
-	stopLoad := s.recorder.startLoad(rate, seed)
+	stopLoad := s.recorder.startLoad(options.rate, options.seed)
 	s.runSteps(
 		step{"probe input limits, backups and certificates", func() { s.probeInput(); s.probeBackup(); s.probeCertificate() }},
 		step{"copy disks", s.snapshotDisks},
@@ -56,23 +80,23 @@ func recordScenario(parent context.Context, binary, directory string, rate float
 	s.runSteps(step{"read every path", func() {
 		s.recorder.executeForPaths(operation{Kind: kindUndelete}, listPaths(hiddenDirectory, hiddenPathCount))
 		s.probeExpiry()
+		s.probeDestruction()
 		s.waitUntilHealthy()
 		s.probeLocalSegments()
 		// The end of each log then exists only on its node, where auditLogs can remove it.
 		s.requireCommand("dev", "kill", "collector")
 		s.recorder.executeForPaths(operation{Kind: kindGet, IsFinal: true}, s.recorder.listWrittenPaths())
+		s.readReplacedVersions()
 	}})
 	s.stopProcesses()
 	s.runSteps(
-		step{"recover from the disks", func() { s.recoverFromSites(true); s.countShares(); s.probeAnyEightShares(seed) }},
+		step{"recover from the disks", func() {
+			s.recoverFromSites(true)
+			s.countShares()
+			s.probeAnyEightShares(options.seed)
+		}},
 		step{"audit the message logs", func() { s.probePlaintext(); s.auditLogs() }},
 	)
-
-	s.record.Operations = s.recorder.operations
-	if ctx.Err() != nil {
-		s.record.AbortReason = context.Cause(ctx).Error()
-	}
-	return &s.record
 }
 
 type step struct {
@@ -93,6 +117,13 @@ func (s *scenario) startCluster() {
 	s.requireCommand("dev", "up", "--sites", strconv.Itoa(siteCount))
 	s.configureNodes(repairSite, fmt.Sprint("repair_bytes_per_second = ", repairBytesPerSecond))
 	s.configureNodes(degradedSite, `repair_delay = "1h"`)
+	s.storeSecrets()
+	s.deleteExpiringSecret()
+	s.waitUntilHealthy()
+}
+
+// storeSecrets connects to the gateways, and writes the paths that precede the first fault.
+func (s *scenario) storeSecrets() {
 	gateways, err := newGatewayClient(string(s.requireCommand("dev", "env")))
 	s.requireNoError(err)
 	s.recorder.gateways = gateways
@@ -102,8 +133,6 @@ func (s *scenario) startCluster() {
 	for _, kind := range []operationKind{kindPut, kindDelete, kindGet} {
 		s.recorder.executeForPaths(operation{Kind: kind}, listPaths(hiddenDirectory, hiddenPathCount))
 	}
-	s.deleteExpiringSecret()
-	s.waitUntilHealthy()
 }
 
 // restoreCluster ends every fault, and waits until the cluster is healthy.
@@ -118,8 +147,8 @@ func (s *scenario) waitForStatus(description string, label statusLabel, conditio
 	s.waitUntil(description, func() bool {
 		var sample statusSample
 		result := s.runCommand(nil, "status", "--json")
-		if err := json.Unmarshal(result.stdout, &sample); err != nil || len(sample.Groups) < siteCount {
-			s.abort(fmt.Errorf("sharevault status printed no report of %d groups: %s", siteCount, result.stderr))
+		if err := json.Unmarshal(result.stdout, &sample); err != nil || len(sample.Groups) < s.siteCount {
+			s.abort(fmt.Errorf("sharevault status printed no report of %d groups: %s", s.siteCount, result.stderr))
 			return false
 		}
 		isSatisfied := condition(sample)
