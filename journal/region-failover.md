@@ -61,4 +61,17 @@ No answer was wrong. A read has 13 calls instead of 8; the 5 further ones touch 
 
 ## Not modelled
 
-Liars, beyond the intersection of 8 and 4 members; moves of key ranges during a suspension; a change of the topology. The simulation covers the first two.
+Liars, beyond the intersection of 8 and 4 members, and moves of key ranges during a suspension. The simulation covers both.
+
+## Independent test
+
+A second model reviewed each path that reads or writes the register, and added the region scenario to the promise check.
+
+|Find|How it was found|Fix|
+|-|-|-|
+|**Stale read.** Arming took effect on a node before it was installed. If a change to the goal `site` reached only the region that was then cut off, the others opened a suspension in a higher term, and that region answered as unarmed. A new site could likewise confirm under regions that never applied|Review: every other first state is safe if a higher term overrides it. No model or seed changed the topology. `TestInterruptedChangeOfTheGoalPermitsNoStaleRead` read version 1 after version 2|The phase announcing keeps the previous topology until all groups hold it (`suspension_topology.pml`). Letting an arming node confirm nothing is shorter, but an outage in that phase would then refuse half of the reads|
+|**Lost write.** Both groups of a pair lost their disks, and recovered from the suspended groups without an operator|A cluster test read version 1 after version 2. The author had fixed it minutes earlier|The recovery waits for `--accept-data-loss`|
+|A partner's merge skips a moving key range, but counted for it once the move had finished|Review; unit test only|The mark has the version up to which all moves had finished|
+|A new client, such as a CLI command, assumed that the suspended sites answer. Its delete went to a relay there, and ended indeterminate after 5 s|The promise check: 1 of 1,104 requests. Under virtual time, 1 of 3 deletes|A write first asks for the state unless a write quorum has answered this client. That costs a new client one round trip, and only in a cluster that has had the goal `region`|
+|Under the default goal, one liar that claimed to be armed disabled a read from 8 scattered share positions|Review; unit test|Only that voter does not count|
+
