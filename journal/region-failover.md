@@ -73,5 +73,6 @@ A second model reviewed each path that reads or writes the register, and added t
 |**Lost write.** Both groups of a pair lost their disks, and recovered from the suspended groups without an operator|A cluster test read version 1 after version 2. The author had fixed it minutes earlier|The recovery waits for `--accept-data-loss`|
 |A partner's merge skips a moving key range, but counted for it once the move had finished|Review; unit test only|The mark has the version up to which all moves had finished|
 |A new client, such as a CLI command, assumed that the suspended sites answer. Its delete went to a relay there, and ended indeterminate after 5 s|The promise check: 1 of 1,104 requests. Under virtual time, 1 of 3 deletes|A write first asks for the state unless a write quorum has answered this client. That costs a new client one round trip, and only in a cluster that has had the goal `region`|
+|The removal or replacement of a pair's group needed no `--accept-data-loss` while the two suspended groups served, although those lack its writes|Review; unit tests|Suspended members do not count as caught up there|
 |Under the default goal, one liar that claimed to be armed disabled a read from 8 scattered share positions|Review; unit test|Only that voter does not count|
 

@@ -53,9 +53,12 @@ func (r Replacement) checkNewDisks(clusterMap *placement.Map, report *status.Rep
 	if newDiskCount <= placement.GroupSize-placement.MinActiveMemberCount {
 		return nil
 	}
+	isCurrent := func(node placement.NodeID) bool {
+		return isCaughtUp(node) && !report.FindNode(node).Suspension.State.IsSuspended(clusterMap, node.Group)
+	}
 	caughtUpCounts := make([]int, len(clusterMap.Groups))
 	for group := range caughtUpCounts {
-		caughtUpCounts[group] = countMembers(placement.GroupID(group), isCaughtUp)
+		caughtUpCounts[group] = countMembers(placement.GroupID(group), isCurrent)
 	}
 	countCaughtUp := func(group placement.GroupID) int { return caughtUpCounts[group] }
 	if err := rebalance.CheckGroupLoss(clusterMap, []placement.GroupID{r.Node.Group}, countCaughtUp); err != nil {

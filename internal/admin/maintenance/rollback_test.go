@@ -11,6 +11,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 // No node reports a wait while the cluster is stopped. Two of the other sites may start from snapshots.
@@ -44,4 +45,14 @@ func TestFourthNewDiskOfAGroupNeedsConsentUnlessOtherGroupsAreCurrent(t *testing
 		}
 	}
 	require.NoError(t, r.checkNewDisks(clusterMap, running))
+
+	// Two suspended groups lack the writes of their pair.
+	state := suspension.State{Term: 2, Phase: suspension.PhaseActive, Sites: 0b110, TopologyTerm: 1}
+	for _, group := range running.Groups[1:] {
+		state.Topology.Groups.AddGroup(group.ID)
+		for _, node := range group.Nodes {
+			node.Suspension.State = state
+		}
+	}
+	require.ErrorIs(t, r.checkNewDisks(clusterMap, running), mapsync.ErrRollbackRisk)
 }

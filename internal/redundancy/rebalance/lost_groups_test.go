@@ -11,6 +11,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 )
 
@@ -44,12 +45,14 @@ func TestLossNeedsTwoCaughtUpGroupsOfEachKeyRange(t *testing.T) {
 	require.NoError(t, err)
 	next := current.CreateSuccessor()
 	next.Groups[3].State = placement.GroupRemoved
+	suspendedCount := 0
 	checkLoss := func(change Change, caughtUpCounts ...int) error {
 		r := &runner{Session: &Session{current: current}, Options: Options{Change: change}}
-		r.call = func(_ context.Context, node placement.NodeID, _ protocol.Request, _ codec.Message) error {
+		r.call = func(_ context.Context, node placement.NodeID, _ protocol.Request, reply codec.Message) error {
 			if int(node.Member) >= caughtUpCounts[node.Group] {
 				return &transport.RemoteError{Message: errNotReady.Error()}
 			}
+			reply.(*suspension.Report).IsSuspended = int(node.Group) < suspendedCount
 			return nil
 		}
 		return r.checkRollbackRisk(t.Context(), next)
@@ -57,4 +60,6 @@ func TestLossNeedsTwoCaughtUpGroupsOfEachKeyRange(t *testing.T) {
 	require.NoError(t, checkLoss(Change{}, 6, 6, 0))
 	require.ErrorIs(t, checkLoss(Change{IsForced: true}, 10, 5, 5), mapsync.ErrRollbackRisk)
 	require.NoError(t, checkLoss(Change{AcceptsDataLoss: true}, 0, 0, 0))
+	suspendedCount = placement.SuspendedStripeCount
+	require.ErrorIs(t, checkLoss(Change{}, 10, 10, 0), mapsync.ErrRollbackRisk)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 const (
@@ -31,7 +32,8 @@ func (r *runner) checkRollbackRisk(ctx context.Context, next *placement.Map) err
 	})
 	caughtUpCounts := make([]atomic.Int32, len(r.current.Groups))
 	r.callNodes(nodes, func(node placement.NodeID) {
-		if r.callNode(probeContext, node, new(ScanRequest), new(ScanReply)) == nil {
+		var report suspension.Report
+		if r.callNode(probeContext, node, new(suspension.ConfirmRequest), &report) == nil && !report.IsSuspended {
 			caughtUpCounts[node.Group].Add(1)
 		}
 	})
@@ -45,6 +47,7 @@ func (r *runner) checkRollbackRisk(ctx context.Context, next *placement.Map) err
 // CheckGroupLoss returns [mapsync.ErrRollbackRisk] if one of lost may be the only group with an acknowledged write.
 // That is on 3 groups of its key range, so 2 groups that have caught up exclude it. A group that has not
 // may have restored its disks, and its recovery waits for no group that is removed or has new disks.
+// countCaughtUp must omit suspended members, which lack the writes of a pair.
 func CheckGroupLoss(
 	clusterMap *placement.Map, lost []placement.GroupID, countCaughtUp func(placement.GroupID) int,
 ) error {
