@@ -33,6 +33,17 @@ A plain read's reply has the same size under each limit (`TestPlainReadReplyOmit
 - **Expiries take 8 bytes each.** The map of soft deletions has an entry of 24 B before its overhead, and was scanned whenever any key was due. With retained versions most of a full node's 2.7 million keys have an expiry. They now wait in a list for each bucket, as 4 bytes of the key and a second, and enter the map when due. This was calculated, not measured at that size.
 - **The irregularity summary hashes the write ID.** With a hash of the key, two missing items of one path cancelled each other, and repair would have seen neither.
 
+## Cost to the main job
+
+One benchmark compared the limits 1 and 3 on the same code: 120 nodes, 20,000 secrets with filled histories, 4,800 requests a second and the loss of a rack, three alternating runs each.
+
+|Limit|Read p99 in repair, ms|CPU time that the host withheld, s|CPU time of the run, s|Repair|
+|-|-|-|-|-|
+|1|77.0, 50.8, 51.1|247, 2, 1|1,084, 1,099, 1,111|4,100 items in 4.7 s|
+|3|62.4, 52.4, 59.9|16, 5, 31|1,175, 1,156, 1,198|12,400 items in 6.0 s|
+
+The CPU time rises by 7%, with the longer repair, and the rate of closed-loop puts falls by 4 to 8% in the undisturbed runs. The p99 is not settled: its median rises by 17%, but two of those runs were disturbed, and the least disturbed one is 3% higher. The next gain to try is a promise that names the committed proposal by a hash, because all 28 replies of a put carry the same list.
+
 ## Limits
 
 - Nodes cannot check that a proposed state follows from the previous one. A modified client with `write` can drop the list, and with `read` too can make an old write the latest. A check against the node's own record would deny honest proposals on each node that has missed a commit, and a refresh would still circumvent it.
@@ -44,4 +55,5 @@ A plain read's reply has the same size under each limit (`TestPlainReadReplyOmit
 - `model/retained_versions.pml`: 3 writes under a limit of 2 verify in 353,337 states, and 8 seeded bugs fail. With 4 writes the search did not end in 100 s.
 - The simulation's seeds from 300,000,000 retain versions. Before `rebalance` listed retained writes, 10 of the first 81 seeds with moves failed with "version 1 of 2: stripe 2 is not in its primary group".
 - The first run of the new seeds failed the final refresh of a path in 11 of 50 seeds. That check relied on a put to replace each write that has lost a stripe, because the simulation has no rebuild. In seeds with a history it now refreshes each whole write by its ID.
+- That check then excused each superseded refresh under a short retention, and missed the expiry of a soft deletion (seed 300500006). It now requires that the version has ended.
 - `history.CheckVersions` tests necessary conditions for each read of a version. An exact Porcupine model would have needed a new reduction, because the present one assumes that each result holds during one interval.
