@@ -41,3 +41,35 @@ The remainder is the HTTP hop, which passes the router and waits for a thread at
 |A read's start record waits up to 10 ms to share a sync|No gain|No|
 |A raw `pwrite` in nodes|Their CPU time 0.97|No: a stalled disk would stop reads. `io_uring` would gain the same, but bypasses the unit's system call filter|
 |Router tick of 0.2 or 1 ms|No gain; 2 ms worse at p50|No|
+
+Allocating less for a vote and a receipt took a put from about 400 to 370 KB in its nodes, profiler included; its CPU time was not measured. Doubling the store's list of records saved nothing.
+
+## What remains
+
+CPU-µs for an operation, from `perf record` with the first and fourth change. "Sockets" are `sendto` and `recvfrom`. "Wake-ups" are `epoll_pwait`, task switches, interrupts and the Go scheduler with its monitor thread.
+
+|Load|Total|Nodes|Gateways|Router|Kernel workers|Generator|
+|-|-|-|-|-|-|-|
+|120 nodes, 4,800/s (before the changes)|4,560|1,890|1,220|740|430|170|
+|120 nodes, saturated at 13,000/s|2,190|1,050|570|270|180|110|
+|16 cores, 47,000 reads/s|311|113|190||5||
+|16 cores, 4,900 writes/s|3,160|2,230|760||145||
+
+|Cause, in nodes and gateways|4,800/s|13,000/s|Reads|Writes|
+|-|-|-|-|-|
+|Sockets|490|200|72|220|
+|Wake-ups|830|330|37|330|
+|Transport and TLS|480|210|48|250|
+|Store, replica, register and codec|460|380|37|1,090|
+|Allocation and collection|150|100|11|290|
+|HTTP and handler, with their system calls|100|80|51|80|
+
+Causes under 2% of a process were not listed, so these are lower bounds.
+
+|Target|Needs, µs|Has|Why the transport cannot close the gap|
+|-|-|-|-|
+|24,000/s on 120 nodes|1,330|2,190|Without any socket, wake-up, transport or TLS cost in nodes and gateways, 1,450 would remain|
+|78,000 reads/s on 16 cores|205|311|That needs two thirds of the 157 µs in those three rows, with one packet for each 2.5 messages now. [Larger batches](message-cost.md#batching-at-saturation) gained at most 12%|
+|7,300 writes/s on 16 cores|2,190|3,160|Those rows are 800 µs in all. A put is 92 messages to nodes, and each decodes, changes, encodes and encrypts a record: 15 µs, mostly cache misses|
+
+A run-to-completion loop was therefore again not built. It would remove the Go scheduler's part of a node, 86 of 4,560 µs, and the `epoll_pwait` that does not block. The other wake-ups belong to packets that arrive alone: a connection carries one each 17 ms. The remaining levers are fewer messages and smaller records.
