@@ -85,6 +85,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 - [Storage engine](storage.md)
 - [The cost of a commit](fsync.md)
+- [Syncs by deadline](sync-deadlines.md)
 - [CPU time of a node's reads and writes](node-cpu.md)
 - [The start and memory of a large node](node-start.md)
 - [Erasing items in place](erasure-in-place.md)
@@ -95,6 +96,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [CPU per operation](cpu-per-operation.md)
 - [The cost of each message](message-cost.md)
 - [Huge pages](huge-pages.md)
+- [What is between the floor and the read p99](read-tail.md)
 - [Overload that sustains itself](overload.md)
 - [Shedding load before callers time out](load-shedding.md)
 - [The cost of a refusal, and the queues before the limiter](cost-of-refusals.md)
