@@ -23,9 +23,10 @@ const (
 	retryTimeout = 5 * time.Second
 	// rewrittenMark follows the key ID of a rewritten value in an outcome.
 	rewrittenMark = "+"
-	// unreadableMark stands for the key ID of a replaced version that maxOldAttemptCount attempts could not read.
-	unreadableMark     = "?"
-	maxOldAttemptCount = 3
+	// unreadableMark stands for the key ID of a replaced version that is still unreadable oldVersionTimeout after
+	// the first failure of its path. That is below retryTimeout, so the last attempt is always later.
+	unreadableMark    = "?"
+	oldVersionTimeout = retryTimeout / 2
 )
 
 // scannedPrefixes holds the prefix of each part of a scan.
@@ -129,7 +130,7 @@ func (s *valueScan) listPages(
 type scannedPath struct {
 	path              string
 	rangeIndex        placement.RangeIndex
-	attemptCount      int
+	firstFailureTime  time.Time
 	rewrittenVersions []uint64
 }
 
@@ -142,8 +143,9 @@ func (s *valueScan) processPath(ctx context.Context, item *scannedPath) (_ bulk.
 		}
 		return isKeyOutdated(s.RewriteRing, current.WriterKeyID)
 	}
-	item.attemptCount++
 	var tokens []string
+	// retriedFailure is that of a replaced version, which counts as unreadable after oldVersionTimeout.
+	var retriedFailure error
 	for maxVersion, isLatest := uint64(0), true; isLatest || maxVersion > 0; isLatest = false {
 		usage, err := s.vault.RewriteValue(ctx, item.path, maxVersion, shouldRewrite)
 		if usage.IsRewritten {
@@ -156,9 +158,10 @@ func (s *valueScan) processPath(ctx context.Context, item *scannedPath) (_ bulk.
 		}
 		switch {
 		case errors.Is(err, client.ErrNotFound):
-		case isUnreadable && !isLatest && s.RewriteRing != nil &&
-			(item.attemptCount >= maxOldAttemptCount || !isTransient(err)):
-			tokens = append(tokens, unreadableMark)
+		case isUnreadable && !isLatest && s.RewriteRing != nil:
+			if tokens = append(tokens, unreadableMark); isTransient(err) {
+				retriedFailure = err
+			}
 		case isUnreadable && !isLatest:
 			failure = cmp.Or(failure, fmt.Errorf("version %d of %q: %w", unreadable.Version, item.path, err))
 		case err != nil:
@@ -168,6 +171,12 @@ func (s *valueScan) processPath(ctx context.Context, item *scannedPath) (_ bulk.
 		default:
 			tokens = append(tokens, usage.WriterKeyID)
 		}
+	}
+	if item.firstFailureTime.IsZero() {
+		item.firstFailureTime = time.Now() // Only a failure leads to a further attempt.
+	}
+	if time.Since(item.firstFailureTime) < oldVersionTimeout {
+		failure = cmp.Or(failure, retriedFailure)
 	}
 	slices.Sort(tokens)
 	return bulk.Outcome(strings.Join(tokens, " ")), failure

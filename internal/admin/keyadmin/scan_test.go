@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,6 +26,8 @@ type versionedVault struct {
 	// keyIDs holds the key of each version of each path, or nothing for a version that is unreadable.
 	keyIDs    map[string]*[versionCount + 1]string
 	readPaths []string
+	// failedReadDuration is the time that the read of an unreadable version takes.
+	failedReadDuration time.Duration
 }
 
 func newVersionedVault(t *testing.T) *versionedVault {
@@ -48,6 +51,7 @@ func (v *versionedVault) RewriteValue(
 ) (usage client.KeyUsage, err error) {
 	version := cmp.Or(maxVersion, versionCount)
 	if v.readPaths = append(v.readPaths, path); v.keyIDs[path][version] == "" {
+		time.Sleep(v.failedReadDuration)
 		return usage, &client.UnreadableError{Version: version, Cause: client.ErrUnavailable}
 	}
 	usage = client.KeyUsage{Version: version, WriterKeyID: v.keyIDs[path][version], OlderVersion: version - 1}
@@ -59,18 +63,46 @@ func (v *versionedVault) RewriteValue(
 }
 
 func TestLostOldVersionBlocksOnlyTheRemovalOfAKey(t *testing.T) {
+	// On a cluster, the read of a lost version ends only at its timeout.
+	for _, failedReadDuration := range []time.Duration{0, time.Second, client.DefaultTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			vault := newVersionedVault(t)
+			vault.keyIDs["4"][2], vault.failedReadDuration = "", failedReadDuration
+			usage, err := ScanValues(t.Context(), vault, ScanOptions{RewriteRing: vault.ring})
+			require.NoError(t, err, "a failed read takes %v", failedReadDuration)
+			const expectedCount = versionedPathCount*versionCount - 1
+			require.Equal(t, &WriterKeyUsage{
+				ValueCounts:    map[string]int{vault.ring.GetActiveID().String(): expectedCount},
+				RewrittenCount: expectedCount, UnreadableOldCount: 1,
+			}, usage)
+			_, err = ScanValues(t.Context(), vault, ScanOptions{})
+			require.ErrorContains(t, err, `version 2 of "4"`)
+		})
+	}
+}
+
+// recoveringVault has an old version that is unreadable until readableAt.
+type recoveringVault struct {
+	*versionedVault
+	readableAt time.Time
+}
+
+func (v recoveringVault) RewriteValue(
+	ctx context.Context, path string, maxVersion uint64, shouldRewrite client.RewriteFilter,
+) (client.KeyUsage, error) {
+	if path == "4" && maxVersion == 2 && time.Now().Before(v.readableAt) {
+		return client.KeyUsage{}, &client.UnreadableError{Version: maxVersion, Cause: client.ErrUnavailable}
+	}
+	return v.versionedVault.RewriteValue(ctx, path, maxVersion, shouldRewrite)
+}
+
+func TestRewriteRetriesABrieflyUnreadableOldVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		vault := newVersionedVault(t)
-		vault.keyIDs["4"][2] = ""
+		vault := recoveringVault{newVersionedVault(t), time.Now().Add(2 * time.Second)}
 		usage, err := ScanValues(t.Context(), vault, ScanOptions{RewriteRing: vault.ring})
 		require.NoError(t, err)
-		const expectedCount = versionedPathCount*versionCount - 1
-		require.Equal(t, &WriterKeyUsage{
-			ValueCounts:    map[string]int{vault.ring.GetActiveID().String(): expectedCount},
-			RewrittenCount: expectedCount, UnreadableOldCount: 1,
-		}, usage)
-		_, err = ScanValues(t.Context(), vault, ScanOptions{})
-		require.ErrorContains(t, err, `version 2 of "4"`)
+		require.Zero(t, usage.UnreadableOldCount)
+		require.Equal(t, versionedPathCount*versionCount, usage.RewrittenCount)
 	})
 }
 
