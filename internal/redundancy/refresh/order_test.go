@@ -16,6 +16,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
 	"github.com/wayward-custody/sharevault/internal/redundancy/keyscan"
 	"github.com/wayward-custody/sharevault/internal/storage/replica/replicatest"
@@ -95,5 +96,38 @@ func TestShardsOfAPassCoverEachSecretOnce(t *testing.T) {
 		}
 		require.Len(t, all, listedSecretCount)
 		require.Len(t, slices.Compact(slices.Sorted(slices.Values(all))), listedSecretCount)
+	})
+}
+
+func TestScanSelectsTheNewestReportOfAPathWithTheReasonsOfAll(t *testing.T) {
+	newest := Candidate{Path: "a", WriteID: sharing.WriteID{2}, DealtAt: 5, Reasons: ReasonAge}
+	stale := Candidate{Path: "a", WriteID: sharing.WriteID{1}, DealtAt: 4, Reasons: ReasonHandoff}
+	exposed, late := newest, Candidate{Path: "a", WriteID: sharing.WriteID{3}, DealtAt: 20, Reasons: ReasonRepairSpare}
+	exposed.Reasons |= ReasonWriterSpare
+	expected := newest
+	expected.Reasons = ReasonAge | ReasonHandoff | ReasonWriterSpare
+	for _, reports := range [][]Candidate{{newest, exposed, stale, late}, {late, stale, exposed, newest}} {
+		s := &scan{pass: new(pass), cutoff: 10, end: 20}
+		s.agedBudget.Store(10)
+		var entries []listedCandidate
+		for _, report := range reports {
+			entries = append(entries, listedCandidate{Candidate: report})
+		}
+		window := &keyscan.Window[listedCandidate]{Entries: map[placement.NodeID][]listedCandidate{{}: entries}}
+		require.Equal(t, []Candidate{expected}, s.selectCandidates(window))
+	}
+}
+
+// A failed secret that gains a reason gets a second attempt, so only distinct ones are counted.
+func TestPassOmitsNoOldSecretThatBecomesExposedBehindItsScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		attempted, _ := runListedPass(t, Options{}, func(index int) Reasons {
+			if index%2 == 0 && time.Since(startTime) > 30*time.Second {
+				return ReasonAge | ReasonRepairSpare
+			}
+			return ReasonAge
+		})
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(attempted))), listedSecretCount)
 	})
 }
