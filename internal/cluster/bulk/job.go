@@ -86,11 +86,13 @@ type Progress struct {
 	// Fraction is the finished share of the job, and InitialFraction that at the start of this run.
 	Fraction, InitialFraction float64
 	Elapsed                   time.Duration
+	// hasPageFraction is true once a page has had a fraction. Without one, the parts may differ in size.
+	hasPageFraction bool
 }
 
 // EstimateRemainingTime returns 0 while the run has finished no known share of the job.
 func (p *Progress) EstimateRemainingTime() time.Duration {
-	if p.Fraction <= p.InitialFraction {
+	if !p.hasPageFraction || p.Fraction <= p.InitialFraction {
 		return 0
 	}
 	return time.Duration(float64(p.Elapsed) * (1 - p.Fraction) / (p.Fraction - p.InitialFraction))

@@ -129,7 +129,10 @@ func (r *run[Item]) commitPages(ctx context.Context, part int, pages <-chan *pen
 			}
 		}
 		if ctx.Err() == nil {
-			r.updateProgress(func() { r.setFraction(part, page.Fraction) })
+			r.updateProgress(func() {
+				r.progress.hasPageFraction = r.progress.hasPageFraction || page.Fraction > 0
+				r.setFraction(part, page.Fraction)
+			})
 		}
 	}
 	return isCommitted

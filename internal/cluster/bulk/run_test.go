@@ -220,3 +220,27 @@ func TestRepeatPassesStallsOnlyWithoutProgress(t *testing.T) {
 		require.InDelta(t, 61, time.Since(startTime).Minutes(), 0.01)
 	})
 }
+
+func TestRemainingTimeIsEstimatedOnlyFromTheFractionsOfPages(t *testing.T) {
+	for pageFraction, expectsEstimate := range map[float64]bool{0: false, 0.5: true} {
+		synctest.Test(t, func(t *testing.T) {
+			// Part 0 ends long before part 1.
+			job := &Job[time.Duration]{PartCount: 2}
+			job.ListPages = func(_ context.Context, part int, _ string, emit func(Page[time.Duration]) error) error {
+				duration := time.Second + time.Duration(part)*time.Hour
+				return emit(Page[time.Duration]{Items: []time.Duration{duration}, Fraction: pageFraction})
+			}
+			job.ProcessItem = func(_ context.Context, duration *time.Duration) (Outcome, error) {
+				time.Sleep(*duration)
+				return "", nil
+			}
+			hasEstimate := false
+			_, err := Run(t.Context(), job, Options{
+				Throttle:   NewThrottle(Limits{Concurrency: 2}),
+				OnProgress: func(progress *Progress) { hasEstimate = hasEstimate || progress.EstimateRemainingTime() > 0 },
+			})
+			require.NoError(t, err)
+			require.Equal(t, expectsEstimate, hasEstimate)
+		})
+	}
+}
