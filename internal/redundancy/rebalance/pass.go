@@ -60,6 +60,8 @@ type pass struct {
 	waits [placement.RangeCount]waitKind
 	// keyCount counts those keys.
 	keyCount int
+	// blockedVersions holds the first retained versions whose moves have failed.
+	blockedVersions []BlockedVersion
 	// hasFullDisk is true once a node has reported that it refuses items.
 	hasFullDisk bool
 	// itemSize is the last one that a node reported, and stands in for an unknown one.
@@ -112,7 +114,9 @@ func (r *runner) repeatPasses(
 		if len(request.Span.Ranges) > 0 {
 			remainingCount = max(p.keyCount, 1)
 		}
-		r.updateReport(func(report *Report) { report.PendingKeyCount = remainingCount })
+		r.updateReport(func(report *Report) {
+			report.PendingKeyCount, report.BlockedVersions = remainingCount, p.blockedVersions
+		})
 		if lowestCount == 0 || remainingCount < lowestCount || r.progressCount.Load() > progressCount {
 			blockDeadline, lowestCount = time.Now().Add(blockTimeout), remainingCount
 		}
@@ -264,6 +268,7 @@ func (p *pass) moveKey(ctx context.Context, move *keyMove) (bulk.Outcome, error)
 		}
 		if err != nil {
 			p.recordFailure(ctx, err)
+			p.recordBlockedVersion(entry, step)
 		} else if step == register.MoveAfterReturn && !p.isDeferred(move.key, value) {
 			p.recordFailure(ctx, errAwaitsReturn)
 		}

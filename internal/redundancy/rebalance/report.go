@@ -51,6 +51,7 @@ type Report struct {
 	// PostponedKeyCount counts the keys that the last phase of moves has left because they were blocked. At the
 	// end of a run that is done, only their replaced versions are.
 	PostponedKeyCount int                 `json:"postponed_keys,omitempty"`
+	BlockedVersions   []BlockedVersion    `json:"blocked_versions,omitempty"`
 	RemovedGroups     []placement.GroupID `json:"removed_groups,omitempty"`
 	Rebuild           *rebuild.Report     `json:"rebuild,omitempty"`
 	LastError         string              `json:"last_error,omitempty"`

@@ -344,7 +344,7 @@ func (r *runner) removeDrainedGroups(ctx context.Context) error {
 				return 0, err
 			}
 			r.setPhase(PhaseErasing)
-			r.recordFailure(ctx, describeRemainingItems(replies))
+			r.recordFailure(ctx, r.addBlockedVersion(describeRemainingItems(replies)))
 			return remainingCount + len(absent), nil
 		}
 		if len(absent) > 0 {
