@@ -71,9 +71,6 @@ func (w *Worker) isSurveyDue(clusterMap *placement.Map) bool {
 		state.Sites|w.observed.DownSites != 0 || state.Topology != suspension.PlanTopology(clusterMap) {
 		return true
 	}
-	if !state.IsArmed() {
-		return false
-	}
 	return w.Runtime.GetTimeSince(w.surveyedAt) >= idleInterval ||
 		state.Topology.SelectSites(clusterMap, w.isGroupUnreachable) != 0
 }
