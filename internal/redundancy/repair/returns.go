@@ -79,7 +79,12 @@ func (s *Scheduler) runReturnStep(
 			if !damaged.isRetained {
 				damaged.WriteID = sharing.WriteID{}
 			}
-			s.queue.addKey(&damaged)
+			if damaged.IsUndecodable {
+				// Each of its steps causes a ballot, so this must not reset its backoff.
+				s.queue.addUnconfirmedKey(damaged.getID())
+			} else {
+				s.queue.addKey(&damaged)
+			}
 			finding.IsComplete = true
 		}
 		s.returns.finishStep(finding, s.runtime.GetTime())

@@ -53,6 +53,31 @@ func TestOnlyTheOwnerRepeatsBallotsForAnUndecodableHandoff(t *testing.T) {
 	}
 }
 
+func TestBallotsForAnUndecodableHandoffBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, ballotCount := newHandoffGroup(t), 0
+		for _, agent := range g.agents {
+			require.NoError(t, agent.Replica.RemoveItem(g.key, g.names[0].WriteID))
+		}
+		owner := g.getOwner()
+		owner.Submit = func(context.Context, string, register.Command) bool {
+			ballotCount++
+			return true
+		}
+		scheduler := newTestScheduler(owner)
+		state := scheduler.updateState()
+		scheduler.budget.limiter.SetLimit(rate.Inf)
+		scheduler.queue.addKey(newBlankFinding(stripeID{Key: g.key}))
+		const duration = time.Minute
+		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(minRetryDelay) {
+			scheduler.runStep(t.Context(), state)
+			scheduler.returnQueuedStripes(t.Context(), nil)
+		}
+		require.InDelta(t, int(duration/(minRetryDelay<<maxRetryShift))+maxRetryShift, ballotCount, 1)
+		require.Equal(t, 1, scheduler.queue.getBacklog().UndecodableCount)
+	})
+}
+
 func newTestScheduler(agent *Agent) *Scheduler {
 	return NewScheduler(agent, func() Budget { return Budget{Pace: 1, Limit: 1} }, func(placement.MemberSet) time.Duration { return DefaultDelay })
 }
