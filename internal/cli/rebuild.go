@@ -22,7 +22,7 @@ var rebuildReasonTexts = map[rebuild.Reason]string{
 	rebuild.ReasonMissingRecord:   "are in a group that lacks their current record",
 	rebuild.ReasonMisplaced:       "have a record that names a group to which the cluster map does not give them; run `sharevault rebalance`",
 	rebuild.ReasonTooFewShares:    "have too few reachable items",
-	rebuild.ReasonUnverifiable:    "have no digest and only 8 reachable shares; --allow-unverified rebuilds them",
+	rebuild.ReasonUnverifiable:    "have no digest, and a helper that no other can replace; --allow-unverified rebuilds them",
 	rebuild.ReasonDigestsDisagree: "have surviving items with different digests",
 	rebuild.ReasonMismatch:        "received a wrong contribution, and nothing wrong was stored",
 	rebuild.ReasonPostponed:       "belong to old versions, which the next pass checks",
@@ -67,7 +67,7 @@ func newRebuildCommand() *cobra.Command {
 	addConcurrencyFlags(command, &options.Concurrency, &options.MaxQueueingDelay, rebuild.DefaultConcurrency, "orders")
 	addShardFlag(command, &options.Shard)
 	command.Flags().DurationVar(&options.StallTimeout, "stall-timeout", rebuild.DefaultStallTimeout, "fail after this long without progress")
-	command.Flags().BoolVar(&options.AllowsUnverified, "allow-unverified", false, "rebuild a wholly lost stripe from exactly 8 shares, although a wrong contribution is then undetectable")
+	command.Flags().BoolVar(&options.AllowsUnverified, "allow-unverified", false, "rebuild a wholly lost stripe even if a wrong contribution would be undetectable")
 	return command
 }
 

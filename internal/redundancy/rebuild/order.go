@@ -23,7 +23,7 @@ const (
 	orderLifetime = 5 * time.Minute
 	// maxTaskCount bounds the stripes of one order.
 	maxTaskCount   = 256
-	maxSourceCount = (placement.StripeCount - 1) * placement.SharesPerStripe
+	maxSourceCount = (placement.StripeCount - 1) * placement.SlotsPerStripe
 )
 
 // OrderID is the random name of an order and of its session on each participant.
@@ -37,7 +37,7 @@ type Order struct {
 	TargetGroup placement.GroupID
 	// Incarnations holds the only incarnation of each member that may receive terms.
 	Incarnations [placement.GroupSize]placement.Incarnation
-	// AllowsUnverified permits tasks with one sum and no digests.
+	// AllowsUnverified permits tasks without digests that have a helper in every sum.
 	AllowsUnverified bool
 	// Keys holds the signed ephemeral X25519 key of each participant.
 	Keys  []Signed
@@ -98,26 +98,53 @@ func (t *Task) Code(c *codec.Codec) {
 	codec.Index(c, &t.Stripe, placement.StripeCount)
 	codec.Index(c, &t.Slots, sharing.AllSlots+1)
 	codec.List(c, &t.Sources, (*Source).Code)
-	c.Require(len(t.Sources) >= placement.ShareThreshold && len(t.Sources) <= maxSourceCount)
+	c.Require(len(t.Sources) <= maxSourceCount && len(selectBasis(t.Sources)) == placement.ShareThreshold)
 	codec.Optional(c, &t.Digests, codeDigests)
 }
 
 // isVerifiable reports whether a target can detect a wrong term.
 func (t *Task) isVerifiable() bool {
-	return t.Digests != nil || len(t.Sources) > placement.ShareThreshold
+	if t.Digests != nil {
+		return true
+	}
+	_, common := selectSums(t.Sources)
+	return len(common) == 0
 }
 
-// listSums returns the helpers of each sum. With more than 8 sources, every source
-// is absent from at least one sum, so sums that agree are right despite any one
-// wrong helper. Two sums do not suffice: a helper in both can add the same error
-// to both. With 12 sources in stripe order, each of the 3 sums omits one site.
+// listSums returns the helpers of each sum.
 func (t *Task) listSums() [][]Source {
-	sums := [][]Source{t.Sources[:placement.ShareThreshold]}
-	omittedCount := len(t.Sources) - placement.ShareThreshold
-	for start := 0; omittedCount > 0 && start < placement.ShareThreshold; start += omittedCount {
-		sums = append(sums, slices.Concat(t.Sources[:start], t.Sources[start+omittedCount:]))
+	if len(t.Sources) == placement.ShareThreshold {
+		return [][]Source{t.Sources}
 	}
+	sums, _ := selectSums(t.Sources)
 	return sums
+}
+
+// selectSums returns bases of sources, each of which avoids the helpers of all earlier ones as far as it can, and
+// the helpers that every basis needs. If there is none, sums that agree are right despite any one wrong helper.
+// Two sums do not suffice: a helper in both can add the same error to both.
+//
+// Of 12 shares in stripe order, each of 3 sums omits one site. The 14 items of two stripes also take 3 sums,
+// because repair pieces can replace any share.
+func selectSums(sources []Source) (sums [][]Source, common []Source) {
+	common = selectBasis(sources)
+	sums = [][]Source{common}
+	for len(common) > 0 {
+		sum := selectBasis(append(selectByHelper(sources, common, false), common...))
+		remaining := selectByHelper(common, sum, true)
+		if len(remaining) == len(common) {
+			break
+		}
+		sums, common = append(sums, sum), remaining
+	}
+	return sums, common
+}
+
+// selectByHelper returns those of sources whose node is in others if isIncluded is true, and otherwise the rest.
+func selectByHelper(sources, others []Source, isIncluded bool) []Source {
+	return slices.DeleteFunc(slices.Clone(sources), func(source Source) bool {
+		return slices.ContainsFunc(others, func(other Source) bool { return other.Node == source.Node }) != isIncluded
+	})
 }
 
 // findSlot returns the slot of t whose home is target.

@@ -243,7 +243,7 @@ func (v *keyView) isKnownLost(clusterMap *placement.Map) bool {
 	rank := 0
 	for stripe, location := range v.latest.Value.Locations {
 		slots, holder := v.getStripe(location.PrimaryGroup).stored, location.GetHolder()
-		if !clusterMap.HasGroup(holder) || !clusterMap.IsRemoved(holder) {
+		if !isRemoved(clusterMap, holder) {
 			slots |= v.getStripe(holder).getPossibleSlots()
 		}
 		for slot := range slots.All() {
@@ -375,8 +375,8 @@ func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason)
 	}
 	switch {
 	case task.Slots != 0:
-		if task.Digests == nil && len(p.listCandidates(task)) <= placement.ShareThreshold {
-			// Too few shares remain for a comparison of sums.
+		if task.Digests == nil && len(selectShares(p.listCandidates(task))) <= placement.ShareThreshold {
+			// The digests of a handoff group also verify a sum whose helpers have no substitute.
 			task.Digests, task.hasSoleSurvivor = p.getStripe(p.getHolderGroup(stripe)).findDigests(), true
 		}
 		return p.addSources(task)

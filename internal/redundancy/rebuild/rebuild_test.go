@@ -66,7 +66,7 @@ func TestEverySourceIsAbsentFromSomeSum(t *testing.T) {
 	for sourceCount, expectedSumCount := range map[int]int{9: 9, 10: 5, 11: 4, 12: 3} {
 		var task Task
 		for index := range sourceCount {
-			task.Sources = append(task.Sources, Source{Stripe: uint8(index / 4), Slot: sharing.Slot(index % 4)})
+			task.Sources = append(task.Sources, createSource(uint8(index/4), sharing.Slot(index%4)))
 		}
 		sums := task.listSums()
 		for _, source := range task.Sources {
@@ -94,7 +94,7 @@ func TestWrongTermOfAnyHelperIsDetectedWithoutDigests(t *testing.T) {
 	c := newMemoryCluster(t)
 	w := c.writeSecret("path", 1)
 	c.removeItems(w, 0, sharing.AllSlots)
-	for share := range maxSourceCount {
+	for share := range (placement.StripeCount - 1) * placement.SharesPerStripe {
 		c.corruptTerms(w.layout.GetNode(1+share/4, share%4))
 		checkReasons(t, c.runPass(defaultOptions), map[Reason]int{ReasonMismatch: 1})
 		if stored := c.getStoredSlots(w, 0); stored != 0 {
@@ -124,12 +124,67 @@ func TestWrongTermFailsSurvivingDigest(t *testing.T) {
 	}
 }
 
-func TestTwoLostStripesNeedPermission(t *testing.T) {
+func TestWrongTermOfAnyHelperIsDetectedWithTwoLostStripes(t *testing.T) {
 	c := newMemoryCluster(t)
 	w := c.writeSecret("path", 1)
 	c.removeItems(w, 0, sharing.AllSlots)
 	c.removeItems(w, 1, sharing.AllSlots)
-	checkReasons(t, c.runPass(defaultOptions), map[Reason]int{ReasonUnverifiable: 2})
+	for item := range 2 * placement.SlotsPerStripe {
+		c.corruptTerms(w.layout.GetNode(2+item/placement.SlotsPerStripe, item%placement.SlotsPerStripe))
+		checkReasons(t, c.runPass(defaultOptions), map[Reason]int{ReasonMismatch: 2})
+		require.Zero(t, c.getStoredSlots(w, 0)|c.getStoredSlots(w, 1), "item %d", item)
+	}
+	c.intercept = nil
+	report := c.runPass(defaultOptions)
+	require.Equal(t, sharing.AllSlots, c.getStoredSlots(w, 0)&c.getStoredSlots(w, 1))
+	require.Zero(t, report.UnverifiedStripeCount)
+}
+
+// The expected result comes from the ranks alone, and not from the selection of the sums.
+func TestTwoStripesVerifyASumUnlessAHelperHasNoSubstitute(t *testing.T) {
+	for slots := range sharing.AllSlots + 1 {
+		if !sharing.IsDecodable(2, slots) {
+			continue
+		}
+		var task Task
+		isExpected := true
+		for slot := range sharing.AllSlots.All() {
+			task.Sources = append(task.Sources, createSource(3, slot))
+			if slots.Contains(slot) {
+				task.Sources = append(task.Sources, createSource(2, slot))
+				isExpected = isExpected && sharing.IsDecodable(2, slots&^(1<<slot))
+			}
+		}
+		require.Equal(t, isExpected, task.isVerifiable(), "slots %07b", slots)
+		sums := task.listSums()
+		for _, sum := range sums {
+			require.Len(t, selectBasis(sum), placement.ShareThreshold)
+		}
+		for _, source := range task.Sources {
+			isOmitted := slices.ContainsFunc(sums, func(sum []Source) bool { return !slices.Contains(sum, source) })
+			require.True(t, isOmitted || !isExpected, "slots %07b: every sum has %v", slots, source)
+		}
+		if slots == sharing.AllSlots {
+			require.Len(t, sums, 3)
+		}
+	}
+}
+
+func createSource(stripe uint8, slot sharing.Slot) Source {
+	node := placement.NodeID{Group: placement.GroupID(stripe), Member: placement.MemberIndex(slot)}
+	return Source{Node: node, Stripe: stripe, Slot: slot}
+}
+
+// removeSubstitutes leaves stripe 2 of w one piece, which cannot replace its last share.
+func (c *memoryCluster) removeSubstitutes(w *write) { c.removeItems(w, 2, 0b1100000) }
+
+func TestHelperWithoutASubstituteNeedsPermission(t *testing.T) {
+	c := newMemoryCluster(t)
+	w := c.writeSecret("path", 1)
+	c.removeItems(w, 0, sharing.AllSlots)
+	c.removeItems(w, 1, sharing.AllSlots)
+	c.removeSubstitutes(w)
+	checkReasons(t, c.runPass(defaultOptions), map[Reason]int{ReasonUnverifiable: 2, ReasonLocalRepair: 1})
 	report := c.runPass(Options{BytesPerSecond: DefaultBytesPerSecond, AllowsUnverified: true})
 	if report.UnverifiedStripeCount != 2 || c.getStoredSlots(w, 0)&c.getStoredSlots(w, 1) != sharing.AllSlots {
 		t.Fatalf("report = %+v, expected 2 whole, unverified stripes", report)
@@ -278,6 +333,11 @@ func TestBudgetDelaysBatches(t *testing.T) {
 }
 
 func FuzzDecodeMessages(f *testing.F) {
+	var sources []Source
+	for index := range 9 {
+		sources = append(sources, createSource(uint8(index/4), sharing.Slot(index%4)))
+	}
+	f.Add(codec.Encode(&Order{Tasks: []Task{{Sources: sources}}}))
 	f.Add(codec.Encode(&Order{Tasks: []Task{{Sources: make([]Source, 9)}}}))
 	f.Add(codec.Encode(&Inventory{Entries: []Entry{{Item: new(ItemSummary), SpareSlots: new(register.SpareSlots)}}}))
 	f.Add(codec.Encode(&CloseRequest{Digests: []*sharing.StripeDigests{nil, {}}}))

@@ -162,12 +162,17 @@ func (r *rebuilder) planKey(listed, described *keyView) (plans [placement.Stripe
 		case !listed.isCurrent(described.latest): // A later write committed only after its 28 items were durable.
 		case listed.depth > 0 && described.isKnownLost(r.Map):
 			plans[stripe].reason = reasonLost
+		case r.SkipsRemovedGroups && isRemoved(r.Map, described.getHolderGroup(stripe)):
 		default:
 			p := planner{keyView: described, clusterMap: r.Map, allowsUnverified: r.AllowsUnverified, scope: r.scope}
 			plans[stripe] = p.planStripe(stripe)
 		}
 	}
 	return plans
+}
+
+func isRemoved(clusterMap *placement.Map, group placement.GroupID) bool {
+	return clusterMap.HasGroup(group) && clusterMap.IsRemoved(group)
 }
 
 // endHandoff asks a random member of the primary group, among those that described the key.

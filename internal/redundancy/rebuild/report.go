@@ -14,7 +14,7 @@ type Report struct {
 	Pass
 	PassCount int `json:"passes"`
 	// RebuiltStripeCount counts the stripes whose planned items all became durable,
-	// and UnverifiedStripeCount those of them that had one sum and no digest.
+	// and UnverifiedStripeCount those of them that had no digest, and a helper in every sum.
 	RebuiltStripeCount    int `json:"rebuilt_stripes"`
 	UnverifiedStripeCount int `json:"unverified_stripes"`
 	RebuiltItemCount      int `json:"rebuilt_items"`
@@ -48,6 +48,21 @@ func (p *Pass) GetIncompleteCount() (total int) {
 		total += count
 	}
 	return total
+}
+
+// AddTotals returns a copy of r that also counts the work of earlier, which may be nil.
+func (r *Report) AddTotals(earlier *Report) *Report {
+	sum := *r
+	if earlier != nil {
+		sum.PassCount += earlier.PassCount
+		sum.RebuiltStripeCount += earlier.RebuiltStripeCount
+		sum.UnverifiedStripeCount += earlier.UnverifiedStripeCount
+		sum.RebuiltItemCount += earlier.RebuiltItemCount
+		sum.MismatchCount += earlier.MismatchCount
+		sum.ContributionBytes += earlier.ContributionBytes
+		sum.ElapsedSeconds += earlier.ElapsedSeconds
+	}
+	return &sum
 }
 
 func (r *Report) addTask(task *Task, mismatchCount, storedCount int) {

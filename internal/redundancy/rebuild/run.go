@@ -40,9 +40,11 @@ type Options struct {
 	Shard            bulk.Shard
 	// StallTimeout ends a run whose passes have made no progress for this long.
 	StallTimeout time.Duration
-	// AllowsUnverified rebuilds a wholly lost stripe even from exactly 8 shares,
-	// which leaves a wrong term undetected. See journal/rebuild.md.
+	// AllowsUnverified rebuilds a wholly lost stripe even if some helper has no substitute,
+	// which leaves its wrong term undetected. See journal/rebuild.md.
 	AllowsUnverified bool
+	// SkipsRemovedGroups counts a stripe in a removed group as whole. Such a stripe must move before its rebuild.
+	SkipsRemovedGroups bool
 	// OnProgress, if not nil, receives the report after each change. It must not retain it.
 	OnProgress func(*Report)
 }

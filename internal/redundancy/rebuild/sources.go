@@ -36,22 +36,24 @@ func (p planner) listCandidates(task *plannedTask) (sources []Source) {
 			sources = append(sources, p.listSources(stripe, p.getHolderGroup(stripe))...)
 		}
 	}
-	isShare := func(source Source) bool { return source.Slot.IsShare() }
-	isPiece := func(source Source) bool { return !isShare(source) }
-	if task.Digests == nil {
-		return slices.DeleteFunc(sources, isPiece) // Each sum takes another 8, which must be independent.
+	if task.Digests != nil {
+		// A random choice spreads the load, and lets a retry avoid a wrong helper.
+		rand.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
+		isTarget := func(source Source) bool { return task.Slots.Contains(source.Slot) }
+		sources = append(sources, slices.DeleteFunc(p.listSources(task.Stripe, task.group), isTarget)...)
 	}
-	// A random choice spreads the load, and lets a retry avoid a wrong helper.
-	rand.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
-	isTarget := func(source Source) bool { return task.Slots.Contains(source.Slot) }
-	sources = append(sources, slices.DeleteFunc(p.listSources(task.Stripe, task.group), isTarget)...)
-	return slices.Concat(slices.DeleteFunc(slices.Clone(sources), isPiece), slices.DeleteFunc(sources, isShare))
+	shares := selectShares(sources)
+	return append(shares, slices.DeleteFunc(sources, func(source Source) bool { return source.Slot.IsShare() })...)
+}
+
+func selectShares(sources []Source) []Source {
+	return slices.DeleteFunc(slices.Clone(sources), func(source Source) bool { return !source.Slot.IsShare() })
 }
 
 // selectBasis returns each of candidates that is independent of the earlier ones: at most 8.
 func selectBasis(candidates []Source) []Source {
 	var basis sharing.Basis
-	return slices.DeleteFunc(candidates, func(source Source) bool {
+	return slices.DeleteFunc(slices.Clone(candidates), func(source Source) bool {
 		return !basis.AddItem(int(source.Stripe), source.Slot)
 	})
 }
@@ -68,11 +70,13 @@ func (p planner) addSources(task *plannedTask) (*plannedTask, Reason) {
 		byShape[shape{item.Birth, item.Size}] = append(byShape[shape{item.Birth, item.Size}], source)
 	}
 	for common, sources := range byShape {
-		if task.Digests != nil {
-			sources = selectBasis(sources)
-		}
-		if len(sources) < placement.ShareThreshold {
+		switch basis, shares := selectBasis(sources), selectShares(sources); {
+		case len(basis) < placement.ShareThreshold:
 			continue
+		case task.Digests != nil:
+			sources = basis
+		case len(shares) > placement.ShareThreshold:
+			sources = shares
 		}
 		if task.Birth, task.Sources = common.birth, sources; !task.isVerifiable() && !p.allowsUnverified {
 			return nil, ReasonUnverifiable

@@ -260,6 +260,7 @@ func TestWorkerRebuildsNothingUnverified(t *testing.T) {
 	}
 	c.removeItems(w, 0, sharing.AllSlots)
 	c.removeItems(w, 1, sharing.AllSlots)
+	c.removeSubstitutes(w)
 	checkReasons(t, c.runRound(w), map[Reason]int{ReasonUnverifiable: 1})
 
 	// The nodes refuse such an order too.
