@@ -61,6 +61,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Generations of the map](map-generations.md)
 - [Consent to a rollback](rollback-consent.md)
 - [Region failover](region-failover.md)
+- [A region lost for good](region-loss.md)
 
 ## Security and the audit
 

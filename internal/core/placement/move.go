@@ -40,6 +40,16 @@ type Move struct {
 // IsRemoved reports whether group is drained or lost.
 func (m *Map) IsRemoved(group GroupID) bool { return m.Groups[group].State == GroupRemoved }
 
+// SelectRemovedStripes returns the stripes whose element of primaries is removed.
+func (m *Map) SelectRemovedStripes(primaries [StripeCount]GroupID) (stripes StripeSet) {
+	for stripe, group := range primaries {
+		if m.IsRemoved(group) {
+			stripes |= 1 << stripe
+		}
+	}
+	return stripes
+}
+
 // GetJoinVersion returns the map version at which stripe of a key range got its
 // primary group.
 func (m *Map) GetJoinVersion(index RangeIndex, stripe int) uint64 {

@@ -110,6 +110,16 @@ func IsPromiseQuorumOfEveryKey(voters VoterSet) bool {
 	return groupCount >= WriteGroupCount && shareCount >= promiseShareCount
 }
 
+// IsDonorQuorum reports whether donors suffice for a group that inherits the votes of a key range, of whose previous
+// primary groups removed are lost for good. With two of those, the other two intersect each write and promise
+// quorum. They miss only proposals that no client has seen committed, as a [Pair] does.
+func IsDonorQuorum(donors VoterSet, removed StripeSet) bool {
+	if removed.Count() == SuspendedStripeCount {
+		return Pair{Suspended: removed}.isQuorum(donors, MinActiveMemberCount)
+	}
+	return IsPromiseQuorumOfEveryKey(donors)
+}
+
 // countVotersOfWorstKey is [Layout.countVoters] for a key that has a share position at each absent member.
 func countVotersOfWorstKey(voters VoterSet, minMemberCount int) (groupCount, shareCount int) {
 	for _, members := range voters {

@@ -34,6 +34,15 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 		return MoveNone, command
 	}
 	targets := clusterMap.GetPrimaries(key)
+	// The move of one lost stripe would leave it without items, and so prevent the refresh that another needs.
+	for stripe, location := range value.Locations {
+		if !clusterMap.IsRemoved(location.GetHolder()) || value.Locations.countLostStripes(clusterMap) < 2 {
+			continue
+		}
+		if _, stripeStep := value.Locations.planStripe(clusterMap, targets, stripe); stripeStep == MoveAfterRefresh {
+			return stripeStep, Command{Stripe: uint8(stripe)}
+		}
+	}
 	for stripe := range targets {
 		location, stripeStep := value.Locations.planStripe(clusterMap, targets, stripe)
 		if stripeStep == MoveByCommand {
@@ -50,13 +59,15 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 }
 
 // RefreshAwaitsRebuild reports whether the next step of value is a refresh that may need a rebuild first: a stripe
-// that has left a removed group has no items until then. A rebuild can restore each stripe of such a value.
+// that has left a removed group has no items until then. A rebuild can restore each stripe of such a value
+// whose primary group in clusterMap is not removed.
 func RefreshAwaitsRebuild(clusterMap *placement.Map, key placement.KeyID, value *Value) (awaitsRebuild bool) {
 	if step, _ := PlanMove(clusterMap, key, value); step != MoveAfterRefresh {
 		return false
 	}
-	for _, location := range value.Locations {
-		if clusterMap.IsRemoved(location.GetHolder()) {
+	targets := clusterMap.GetPrimaries(key)
+	for stripe, location := range value.Locations {
+		if clusterMap.IsRemoved(location.GetHolder()) && !clusterMap.IsRemoved(targets[stripe]) {
 			return false
 		}
 		for _, group := range clusterMap.Groups {
@@ -71,10 +82,9 @@ func RefreshAwaitsRebuild(clusterMap *placement.Map, key placement.KeyID, value 
 // move of its key range ends. If that move needs the holder's site, the result assigns the stripe
 // to the removed group, so that the refresh omits it and a rebuild restores it.
 func (l *Locations) OmitBlockingStripe(clusterMap *placement.Map, key placement.KeyID) Locations {
-	isLost := func(location StripeLocation) bool { return clusterMap.IsRemoved(location.GetHolder()) }
 	targets := clusterMap.GetPrimaries(key)
 	blocking := slices.IndexFunc(targets[:], clusterMap.IsRemoved)
-	if blocking < 0 || !l.areInMap(clusterMap) || slices.ContainsFunc(l[:], isLost) {
+	if blocking < 0 || !l.areInMap(clusterMap) || l.countLostStripes(clusterMap) > 0 {
 		return *l
 	}
 	site, result := clusterMap.GetSite(l[blocking].GetHolder()), *l
@@ -137,6 +147,15 @@ func (l *StripeLocation) addSpares(key placement.KeyID, isAvailable func(placeme
 		}
 	}
 	return isChanged
+}
+
+func (l *Locations) countLostStripes(clusterMap *placement.Map) (count int) {
+	for stripe := range l {
+		if clusterMap.IsRemoved(l[stripe].GetHolder()) {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *Locations) areInMap(clusterMap *placement.Map) bool {

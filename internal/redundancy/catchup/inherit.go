@@ -142,7 +142,7 @@ func (s *Service) completeInheritance(ctx context.Context, version uint64) error
 	return nil
 }
 
-// pullPreviousPrimaries merges a write quorum of the previous primary groups of each of ranges.
+// pullPreviousPrimaries merges a donor quorum of the previous primary groups of each of ranges.
 func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, clusterMap *placement.Map, ranges []placement.RangeIndex) error {
 	shared := make([][]placement.RangeIndex, len(clusterMap.Groups))
 	for _, index := range ranges {
@@ -167,11 +167,12 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, cluster
 	s.RunAll(len(donors), func(index int) { s.removeRestartedDonors(ctx, placement.GroupID(index), &donors[index]) })
 	for _, index := range ranges {
 		var voters placement.VoterSet
-		for stripe, group := range clusterMap.GetPreviousPrimaries(index) {
+		previous := clusterMap.GetPreviousPrimaries(index)
+		for stripe, group := range previous {
 			voters[stripe] = donors[group].merged
 		}
-		if !placement.IsPromiseQuorumOfEveryKey(voters) {
-			return fmt.Errorf("too few members of the previous primary groups %v of key range %d answer", clusterMap.GetPreviousPrimaries(index), index)
+		if !placement.IsDonorQuorum(voters, clusterMap.SelectRemovedStripes(previous)) {
+			return fmt.Errorf("too few members of the previous primary groups %v of key range %d answer", previous, index)
 		}
 	}
 	return nil

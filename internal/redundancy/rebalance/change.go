@@ -12,8 +12,12 @@ import (
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 )
 
-// lossProbeTimeout is the wait for the members of a group that is declared lost.
-const lossProbeTimeout = 3 * time.Second
+const (
+	// lossProbeTimeout is the wait for the members of a group that is declared lost.
+	lossProbeTimeout = 3 * time.Second
+	// maxLostGroupCount of the primary groups of a key range leave it 8 shares, and a group of each write quorum.
+	maxLostGroupCount = placement.WriteGroupCount - 1
+)
 
 // Selection names groups, singly or by site.
 type Selection struct {
@@ -80,8 +84,9 @@ func (c Change) applyTo(next *placement.Map) error {
 				lost = append(lost, move.From)
 			}
 		}
-		if len(lost) > 1 {
-			return fmt.Errorf("key range %d would have lost the groups %v, and so its write quorum; replace the hardware of all but one, and run `sharevault rebuild`", index, lost)
+		if len(lost) > maxLostGroupCount {
+			return fmt.Errorf("key range %d would have lost the groups %v, expected at most %d; "+
+				"bring the others back, or see `sharevault recover`", index, lost, maxLostGroupCount)
 		}
 	}
 	if err := next.Validate(); err != nil {
@@ -128,14 +133,6 @@ func (r *runner) listLostGroups(next *placement.Map) []placement.GroupID {
 
 func newServingGroupError(group placement.GroupID) error {
 	return fmt.Errorf("group %d is serving, expected a lost one; drain it, or pass --force to remove it permanently with its data", group)
-}
-
-// selectLostMoves returns the moves from removed groups that can start beside the unfinished ones.
-func selectLostMoves(clusterMap *placement.Map, plan []placement.PlannedMove) []placement.PlannedMove {
-	return slices.DeleteFunc(slices.Clone(plan), func(planned placement.PlannedMove) bool {
-		move, isMoving := clusterMap.FindMove(planned.Range)
-		return !clusterMap.IsRemoved(planned.From) || isMoving && int(move.Stripe) != planned.Stripe
-	})
 }
 
 // selectBatch returns up to limit moves of plan, the first of each key range.

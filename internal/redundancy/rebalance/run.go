@@ -39,7 +39,8 @@ type Options struct {
 	Concurrency int
 	// MaxQueueingDelay is that of [bulk.Limits].
 	MaxQueueingDelay time.Duration
-	// BatchRangeCount bounds the key ranges that move at once. Those of lost groups all do.
+	// BatchRangeCount bounds the key ranges that move at once. Those of lost groups all do, unless a
+	// failover keeps some of them writable.
 	BatchRangeCount int
 	StallTimeout    time.Duration
 	// MeasuresRoundTrips selects the placement by distance, with round trips that the nodes measure.
@@ -187,7 +188,7 @@ func (r *runner) moveRanges(ctx context.Context) error {
 		plan := r.current.PlanMoves()
 		r.updateReport(func(report *Report) { report.RemainingMoveCount = len(plan) + len(r.current.Moves) })
 		if lostMoves := selectLostMoves(r.current, plan); len(lostMoves) > 0 {
-			if err := r.startMoves(ctx, r.current.Moves, lostMoves); err != nil {
+			if err := r.startLostMoves(ctx, lostMoves); err != nil {
 				return err
 			}
 			continue
@@ -198,12 +199,15 @@ func (r *runner) moveRanges(ctx context.Context) error {
 		}
 		if slices.ContainsFunc(plan, func(move placement.PlannedMove) bool { return r.current.IsRemoved(move.From) }) {
 			plan = nil // The next round starts the lost moves that waited for this batch.
+			if err := r.rebuildFirstStripes(ctx); err != nil {
+				return err
+			}
 		} else if r.needsRebuild {
 			cycleBreaks, err := r.moveLostStripes(ctx)
 			if len(cycleBreaks) > 0 {
 				plan = cycleBreaks
 			} else if err == nil {
-				err, r.needsRebuild = r.rebuildLostStripes(ctx), false
+				err, r.needsRebuild = r.rebuildLostStripes(ctx, false), false
 			}
 			if err != nil {
 				return err
@@ -272,6 +276,7 @@ func (r *runner) startMoves(ctx context.Context, unfinished []placement.Move, ba
 		next.StartMove(move.Range, move.Stripe, move.To)
 		groups = append(groups, next.Ranges[move.Range][:]...)
 	}
+	groups = slices.DeleteFunc(groups, next.IsRemoved)
 	err := r.waitForGroups(ctx, PhaseWaiting, groups, "serves", func(placement.GroupID, *ScanReply) bool { return true })
 	if err != nil {
 		return err
@@ -281,43 +286,41 @@ func (r *runner) startMoves(ctx context.Context, unfinished []placement.Move, ba
 
 // finishMoves returns once the map's moves may be forgotten.
 func (r *runner) finishMoves(ctx context.Context) error {
+	if len(r.current.Moves) == 0 {
+		return nil
+	}
+	if err := r.waitForInheritance(ctx); err != nil {
+		return err
+	}
 	var ranges []placement.RangeIndex
+	for _, move := range r.current.Moves {
+		// A move from before the loss of two groups has no write quorum. Its secrets move with the next one.
+		if countRemovedPrimaries(r.current, move.Range) < maxLostGroupCount {
+			ranges = append(ranges, move.Range)
+		}
+	}
+	if len(ranges) > 0 {
+		if err := r.moveSecrets(ctx, ranges, waitForOtherMoves); err != nil {
+			return err
+		}
+	}
+	// Members that restarted meanwhile must inherit again while the previous groups are known.
+	return r.waitForInheritance(ctx)
+}
+
+// waitForInheritance waits until the target of each move of the map votes.
+func (r *runner) waitForInheritance(ctx context.Context) error {
 	var targets []placement.GroupID
 	joinVersions := map[placement.GroupID]uint64{}
 	for _, move := range r.current.Moves {
 		target := r.current.Ranges[move.Range][move.Stripe]
-		ranges, targets = append(ranges, move.Range), append(targets, target)
+		targets = append(targets, target)
 		joinVersions[target] = max(joinVersions[target], r.current.GetRangeVersion(move.Range))
 	}
-	if len(ranges) == 0 {
-		return nil
+	hasInherited := func(group placement.GroupID, reply *ScanReply) bool {
+		return reply.InheritedVersion >= joinVersions[group]
 	}
-	waitForVotes := func() error {
-		return r.waitForGroups(ctx, PhaseInheriting, targets, "has inherited the votes", func(group placement.GroupID, reply *ScanReply) bool {
-			return reply.InheritedVersion >= joinVersions[group]
-		})
-	}
-	if err := waitForVotes(); err != nil {
-		return err
-	}
-	if err := r.moveSecrets(ctx, ranges, waitForOtherMoves); err != nil {
-		return err
-	}
-	// Members that restarted meanwhile must inherit again while the previous groups are known.
-	return waitForVotes()
-}
-
-func (r *runner) rebuildLostStripes(ctx context.Context) error {
-	r.setPhase(PhaseRebuilding)
-	setReport := func(rebuilt *rebuild.Report) { r.updateReport(func(report *Report) { report.Rebuild = rebuilt }) }
-	rebuilt, err := rebuild.Run(ctx, r.settings, rebuild.Options{
-		BytesPerSecond: r.BytesPerSecond, MaxQueueingDelay: r.MaxQueueingDelay, StallTimeout: r.StallTimeout,
-		OnProgress: setReport,
-	})
-	if err == nil && !rebuilt.IsWhole {
-		return fmt.Errorf("%w for %v: the rebuild left stripes incomplete: %v", ErrStalled, r.StallTimeout, rebuilt.IncompleteStripeCounts)
-	}
-	return err
+	return r.waitForGroups(ctx, PhaseInheriting, targets, "has inherited the votes", hasInherited)
 }
 
 // removeDrainedGroups waits until the draining groups have no item. No write that names

@@ -70,10 +70,15 @@ func (c *cluster) newMapOperator() *mapOperator {
 
 // addGroup starts a group with empty disks in site, which may be the next new one.
 func (o *mapOperator) addGroup(site int) placement.GroupID {
+	return o.addGroupInRegion(site, fmt.Sprintf("region%d", site))
+}
+
+// addGroupInRegion is [mapOperator.addGroup] with the region of a new site.
+func (o *mapOperator) addGroupInRegion(site int, region string) placement.GroupID {
 	added, id := *o.clusterMap, placement.GroupID(len(o.clusterMap.Groups))
 	added.Published = &placement.Extent{SiteCount: len(added.Sites), GroupCount: len(added.Groups)}
 	if site == len(added.Sites) {
-		added.Sites = append(slices.Clip(added.Sites), placement.Site{Name: fmt.Sprintf("site%d", site), Region: fmt.Sprintf("region%d", site)})
+		added.Sites = append(slices.Clip(added.Sites), placement.Site{Name: fmt.Sprintf("site%d", site), Region: region})
 	}
 	group, members, nodeMapFile := placement.Group{Site: site}, listSiteNodes(int(id)), o.getFile(fmt.Sprintf("group-%d.json", id))
 	for _, member := range members {

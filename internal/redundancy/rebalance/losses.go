@@ -1,0 +1,72 @@
+package rebalance
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/redundancy/rebuild"
+)
+
+// A key range that has lost two groups replaces them in turn. The first target inherits the votes of the two
+// survivors, which restores a write quorum. Once its stripes are rebuilt, the key range has lost only one group.
+
+func countRemovedPrimaries(clusterMap *placement.Map, index placement.RangeIndex) int {
+	return clusterMap.SelectRemovedStripes(clusterMap.Ranges[index]).Count()
+}
+
+// selectLostMoves returns the moves from removed groups that can start beside the unfinished ones.
+func selectLostMoves(clusterMap *placement.Map, plan []placement.PlannedMove) []placement.PlannedMove {
+	moves := slices.DeleteFunc(slices.Clone(plan), func(planned placement.PlannedMove) bool {
+		move, isMoving := clusterMap.FindMove(planned.Range)
+		return !clusterMap.IsRemoved(planned.From) || isMoving && int(move.Stripe) != planned.Stripe
+	})
+	return selectBatch(moves, len(moves))
+}
+
+// startLostMoves starts some or all of moves. A move ends the failover of its key range, which then refuses writes
+// until the target votes. Such moves therefore start in batches.
+func (r *runner) startLostMoves(ctx context.Context, moves []placement.PlannedMove) error {
+	pairMoves := slices.DeleteFunc(slices.Clone(moves), func(move placement.PlannedMove) bool {
+		return countRemovedPrimaries(r.current, move.Range) < maxLostGroupCount
+	})
+	if r.current.SurvivalGoal != placement.GoalRegion || len(pairMoves) == 0 {
+		return r.startMoves(ctx, r.current.Moves, moves)
+	}
+	if err := r.startMoves(ctx, r.current.Moves, selectBatch(pairMoves, r.BatchRangeCount)); err != nil {
+		return err
+	}
+	return r.waitForInheritance(ctx)
+}
+
+// rebuildFirstStripes rebuilds what the unfinished moves have taken from removed groups, if a key range has a
+// second such group. The move of that stripe may need a refresh, and so the items of the first.
+func (r *runner) rebuildFirstStripes(ctx context.Context) error {
+	if !slices.ContainsFunc(r.current.Moves, func(move placement.Move) bool {
+		return r.current.IsRemoved(move.From) && countRemovedPrimaries(r.current, move.Range) > 0
+	}) {
+		return nil
+	}
+	return r.rebuildLostStripes(ctx, true)
+}
+
+func (r *runner) rebuildLostStripes(ctx context.Context, skipsRemovedGroups bool) error {
+	r.setPhase(PhaseRebuilding)
+	earlier := r.report.Rebuild
+	rebuilt, err := rebuild.Run(ctx, r.settings, rebuild.Options{
+		BytesPerSecond: r.BytesPerSecond, MaxQueueingDelay: r.MaxQueueingDelay, StallTimeout: r.StallTimeout,
+		SkipsRemovedGroups: skipsRemovedGroups,
+		OnProgress: func(progress *rebuild.Report) {
+			r.updateReport(func(report *Report) { report.Rebuild = progress.AddTotals(earlier) })
+		},
+	})
+	if rebuilt != nil {
+		r.updateReport(func(report *Report) { report.Rebuild = rebuilt.AddTotals(earlier) })
+	}
+	if err == nil && !rebuilt.IsWhole {
+		return fmt.Errorf("%w for %v: the rebuild left stripes incomplete: %v",
+			ErrStalled, r.StallTimeout, rebuilt.IncompleteStripeCounts)
+	}
+	return err
+}

@@ -1,0 +1,43 @@
+# A region lost for good
+
+## Problem
+
+`rebalance --lost-site` refused a key range with two lost groups, so the loss of one of 3 regions needed 200 new machines. Three things stood in the way, found by reading:
+
+1. A target inherits votes from a promise quorum of the previous primary groups, which takes 3 of them.
+2. A key range has one move at a time, and `rebalance` waited for the second removed group to serve.
+3. Half of the secrets have exactly 8 shares, and a rebuild from those had no check (`--allow-unverified`).
+
+## Votes
+
+|Option|Result|
+|-|-|
+|Move both stripes in one map|A new map format, and every user of `Move` changes. Writes need one of the two targets anyway|
+|Keep the pair as the quorum until both targets have merged|No pause under the goal `region`, but it needs a suspension, which the default goal lacks, and a second read rule|
+|**Two single moves; the first inherits from the two survivors**|One rule in `IsDonorQuorum`. No format or message changes|
+
+The survivors intersect every quorum of 3 groups, and no client sees a proposal that has only an accept quorum. Failover rests on the same argument. `model/lost_region.pml` verifies it in 346,464 states, and its 5 seeded bugs fail. It also shows the limit: two lost groups that run again answer a reader with the old map. New hardware for both had the same limit.
+
+The cost under the goal `region` is a pause of writes while the first target inherits, because the key range then has one suspended group and so no pair. Those moves start in batches, so that a key range waits for its own batch only. The pause is not measured at scale.
+
+## Verification from 8 shares
+
+|Option|Result|
+|-|-|
+|A hash of each stripe's digests in all 28 items|A new item format, and nothing for existing secrets|
+|A verifying read|The operator's machine would combine every affected secret, and a failure names no stripe before the wrong one is stored|
+|**Compare sums over repair pieces**|No format change, no plaintext, and nothing wrong is stored|
+
+"Exactly 8 shares leave no redundancy" was a wrong guess of the earlier design: the two stripes have 14 items of rank 8. Three bases leave out each item once, for example slots {0,1,2,3}, {4,5,6,0} and {1,2,3,4} of both stripes. Two cannot, because two disjoint bases of a stripe need 8 items. The traffic is that of a lost site, 168 times the item size for a stripe.
+
+`selectSums` is one greedy rule, which also yields the former 3, 4, 5 and 9 sums for 12 to 9 shares. Two liars in different sites that coordinate stay undetected, as with 12 shares. All 9 combinations of the bases would detect one in each site, at three times the traffic; that was not built.
+
+## Order of the rebuilds
+
+The first plan was to move both stripes and rebuild once. It stalls on a secret whose second move needs a refresh, because the first stripe is then in a live group without items. So the first stripes are rebuilt between the moves. That also takes every secret from 8 to 12 shares before any goes to 16. A key range keeps 3 voting groups for that time.
+
+For the same reason, a secret with two lost stripes is refreshed before either moves, if one of them needs it.
+
+## Limit found by reading
+
+A put that the lost groups had committed, and one survivor had only accepted, is a copy in both targets. If it also has fewer than 8 items left, a ballot may omit it, although a client in the lost region may have read it. It was never acknowledged.
