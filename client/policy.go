@@ -74,7 +74,7 @@ func (f policyField) planEntry(set *signedset.Replica, value uint64) signedset.C
 	if entry := set.GetEntry(content.Key); entry != nil {
 		content.Version += entry.Version
 	}
-	// An entry that has ended with its authority is absent here, but the clock exceeds its version.
+	// The read may have missed an interrupted change, but the clock exceeds its version.
 	content.Version = max(content.Version, uint64(time.Now().UnixMilli()))
 	return content
 }

@@ -236,8 +236,11 @@ type parsedEntry struct {
 	signer *signer
 }
 
-// isInEffect ends an entry with its authority, except for a revocation.
-func (e *parsedEntry) isInEffect() bool { return e.signer.authorityRank > 0 || e.IsRevocation() }
+// isInEffect ends an entry with its authority, unless its end would remove a protection: a revocation, or a policy,
+// without which puts would evict more versions and need no condition.
+func (e *parsedEntry) isInEffect() bool {
+	return e.signer.authorityRank > 0 || e.IsRevocation() || e.Kind == KindPolicy
+}
 
 // isHigherThan orders all entries of a key, so that all nodes converge on the same signature.
 func (e *parsedEntry) isHigherThan(other *parsedEntry) bool {
@@ -246,14 +249,14 @@ func (e *parsedEntry) isHigherThan(other *parsedEntry) bool {
 }
 
 func (e *parsedEntry) verifySignature(salt []byte) error {
+	isCounter := e.Kind == KindWriterKey || e.Kind == KindRole || e.Kind == KindPolicy
 	switch {
 	case !e.isInEffect():
 		return fmt.Errorf("%w: its signer is %v", ErrUntrusted, e.signer.peer)
-	case e.signer.authorityRank == 0:
-		return nil // Anyone can make such a signature, so only two witnesses or a maintainer confirm this revocation.
-	case !e.isSignableBy(&e.signer.peer),
-		(e.Kind == KindWriterKey || e.Kind == KindRole || e.Kind == KindPolicy) && e.Version > getMaxCounterVersion():
+	case isCounter && e.Version > getMaxCounterVersion(), e.signer.authorityRank > 0 && !e.isSignableBy(&e.signer.peer):
 		return fmt.Errorf("%v may not sign version %d of an entry of kind %d", e.signer.peer, e.Version, e.Kind)
+	case e.signer.authorityRank == 0:
+		return nil // Anyone can make such a signature, so only two witnesses or a maintainer confirm this entry.
 	}
 	return e.signer.certificate.CheckSignature(x509.PureEd25519, e.getSignedMessage(salt), e.signature[:])
 }

@@ -122,6 +122,10 @@ func (s *Server) storeEntries(ctx context.Context, peer *identity.Peer, entries 
 		return err
 	}
 	for _, entry := range verified {
+		// No signature proves such an entry, so its sender needs the rights of a signer.
+		if entry.Kind == KindPolicy && entry.signer.authorityRank == 0 && !MayChangePolicy(peer) {
+			return fmt.Errorf("%v may not deliver a policy of a retired authority; run `keys sign`", *peer)
+		}
 		if err := checkVoters(&entry.Content, s.replica.options.Map.Get()); err != nil {
 			return err
 		}

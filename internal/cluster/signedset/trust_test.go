@@ -148,7 +148,7 @@ func TestNodesRefuseEntriesFromARestrictedClient(t *testing.T) {
 	})
 }
 
-func TestRetiredAuthorityEndsItsTokensButNoRevocation(t *testing.T) {
+func TestRetiredAuthorityEndsItsTokensButNoRevocationOrPolicy(t *testing.T) {
 	runWithCluster(t, []int{4}, func(t *testing.T, f fixture) {
 		previous := f.openOperator(0)
 		require.NoError(t, f.writeContents(previous, createTokens(3)...))
@@ -168,7 +168,9 @@ func TestRetiredAuthorityEndsItsTokensButNoRevocation(t *testing.T) {
 		require.NoError(t, f.writeContents(renewed, contents...))
 		require.Empty(t, renewed.ListEntriesOfOldAuthorities())
 		token := *renewed.GetEntry(getKey(0))
-		require.NoError(t, f.writeContents(previous, createRevocation(0), createToken(3)))
+		policy := signedset.Content{Key: signedset.Key{Kind: signedset.KindPolicy}, Version: 1, Payload: []byte{10}}
+		require.NoError(t, f.writeContents(previous, createRevocation(0), createToken(3), policy))
+		forgedPolicy := previous.SignEntries(signedset.Content{Key: policy.Key, Version: 2, Payload: []byte{1}})[0]
 		f.requireVersion(renewed, 3, 1)
 
 		require.NoError(t, identity.RetireAuthorities(f.AuthorityFile))
@@ -180,7 +182,17 @@ func TestRetiredAuthorityEndsItsTokensButNoRevocation(t *testing.T) {
 			f.requireVersion(reader, 0, signedset.RevokedVersion)
 			f.requireVersion(reader, 1, 1)
 			f.requireVersion(reader, 3, 0)
+			require.NotNil(t, reader.GetEntry(policy.Key))
 		}
+		rights, err := access.ParseRights("read+write:*")
+		require.NoError(t, err)
+		maintainer := f.openReplica(identity.Peer{Role: identity.RoleClient, Rights: rights}, 0)
+		require.NoError(t, f.readEntries(maintainer))
+		require.ErrorContains(t, maintainer.WriteEntries(f.createContext(), forgedPolicy), "may not deliver a policy")
+		f.startLiars(0, forgedPolicy)
+		reader := f.openOperator(0)
+		require.ErrorIs(t, f.readEntries(reader), signedset.ErrNoQuorum, "one node confirms no entry of that authority")
+		require.Equal(t, policy, reader.GetEntry(policy.Key).Content)
 	})
 }
 
