@@ -12,3 +12,5 @@ Servers renew their cluster certificates by a collector's countersignature, but 
 `init` signs a successor for every 8 months of the authority's life, about 27 for each server. A collector holds no HTTPS key, and a gateway no future certificate. A collector releases one only to the server that it names, while that server's cluster key is valid and not revoked. A revoked or retired gateway thus loses its HTTPS identity within 2 years, as before.
 
 The cost: a thief of both a gateway's and a collector's disk has that identity until the authority is rotated. An added gateway also changes the collectors' bundles.
+
+A model tester's review found no way for a revoked or another server to obtain a successor from a collector. A successor is public once its server presents it, though, and `init` keeps the HTTPS key when it issues a gateway's cluster key again. A thief of the old disk would thus copy each successor from a handshake. The manual now says to replace both keys.
