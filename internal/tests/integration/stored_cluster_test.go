@@ -99,9 +99,23 @@ func verifyStoredCluster(b *binary, archiveFile string) {
 		}
 	}
 	verifyStoredSecrets(b, secrets)
+	verifyDefaultVersionLimit(b)
 	verifyStoredTokens(b, stored)
 	b.expectExitCode(exitSuccess, "dev", "down")
 	b.expectExitCode(exitSuccess, "audit", "--stopped")
+}
+
+// verifyDefaultVersionLimit requires that an overwrite still erases, unless the stored map has a default limit.
+func verifyDefaultVersionLimit(b *binary) {
+	storedMap, err := config.LoadMap(filepath.Join(b.directory, "cluster.json"))
+	require.NoError(b.t, err)
+	vault := b.openClient()
+	ctx, cancel := context.WithTimeout(b.t.Context(), waitTimeout)
+	defer cancel()
+	policy, err := vault.GetPolicy(ctx, 0)
+	require.NoError(b.t, err)
+	require.EqualValues(b.t, max(storedMap.DefaultMaxVersions, 1), policy.GetVersionLimit(client.Settings{}))
+	require.NoError(b.t, vault.Close())
 }
 
 // waitUntilWhole ignores the gateways, which refuse the stored tokens of another authority.
