@@ -82,7 +82,8 @@ func (c *Client) ApplyAction(ctx context.Context, path string, action Action, ex
 }
 
 // ApplyToVersions deletes, undeletes or destroys the given versions of path in one step, and returns its latest
-// version. It ignores a version that is not retained, and the undelete of one that is erased.
+// version. It ignores the undelete of a version that is erased. Of one that is not retained it records only a
+// destroy, which keeps a restore from bringing that version back.
 func (c *Client) ApplyToVersions(ctx context.Context, path string, action Action, versions []uint64) (uint64, error) {
 	if action == ActionPurge {
 		return 0, fmt.Errorf("%w: a purge applies to all versions", ErrInvalidSetting)

@@ -13,7 +13,7 @@ import (
 type VersionInfo struct {
 	Version   uint64
 	CreatedAt time.Time
-	// ReplacedAt is the creation time of the next version. It is zero for the latest.
+	// ReplacedAt is the time of the next put, by the clocks of the nodes. It is zero for the latest.
 	ReplacedAt time.Time
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
 	DeletedAt time.Time
@@ -35,7 +35,9 @@ type History struct {
 	// Versions starts with the latest version. It is empty if the path has only settings.
 	Versions []VersionInfo
 	Settings Settings
-	// DestroyedVersion is the highest version that was ever destroyed or purged.
+	// LastPutAt is the time of the last put, by the clocks of the nodes. It is zero if its version limit was 1.
+	LastPutAt time.Time
+	// DestroyedVersion is the highest version that a destroy or a purge has named, retained or not.
 	DestroyedVersion uint64
 }
 
@@ -62,6 +64,9 @@ func (c *Client) GetHistory(ctx context.Context, path string) (History, error) {
 
 func newHistory(state *register.State) History {
 	history := History{Settings: newSettings(state), DestroyedVersion: state.DestroyedVersion}
+	if state.LatestSince != 0 {
+		history.LastPutAt = convertTimestamp(state.LatestSince)
+	}
 	if state.Version != 0 && state.Deletion != register.DeletionPurged {
 		history.Versions = append(history.Versions, newVersionInfo(&state.Value))
 	}

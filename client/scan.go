@@ -17,6 +17,8 @@ type ScanOptions struct {
 	Start string
 	// IncludesSoftDeleted adds the paths whose latest version is deleted, and that have a version with a secret.
 	IncludesSoftDeleted bool
+	// IncludesErased selects every path that was ever written, also if no version has a secret.
+	IncludesErased bool
 }
 
 // ScannedPath is an element of a [ScanPage].
@@ -48,10 +50,13 @@ func (c *Client) ScanPaths(ctx context.Context, options ScanOptions) (ScanPage, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, listing.CandidatePageTimeout)
 	defer cancel()
-	if options.IncludesSoftDeleted {
-		return c.scanCandidates(ctx, prefix, options.Start, listing.SelectAll)
+	selection := listing.SelectReadable
+	if options.IncludesErased {
+		selection = listing.SelectWritten
+	} else if options.IncludesSoftDeleted {
+		selection = listing.SelectAll
 	}
-	return c.scanCandidates(ctx, prefix, options.Start, listing.SelectReadable)
+	return c.scanCandidates(ctx, prefix, options.Start, selection)
 }
 
 func (c *Client) scanCandidates(

@@ -39,7 +39,17 @@ The set merges by version and has no check-and-set, so each field is its own ent
 
 A path that was written after its restoration fails, because a resumed run cannot tell a correct rotation from a faulty writer that still runs. Paths created since are kept by default: under `accounts`, most would be new customers.
 
-**Not solved:** a path of which every version is destroyed is in no index, so a rollback does not report it.
+## What an independent test found
+
+A model tester read the code, and ran local clusters.
+
+|Find|Fix|Other options|
+|-|-|-|
+|A destroy of an evicted version succeeded without a trace, and `import --as-of` brought that version back. With `max_versions` 1 that was every replaced version|`DestroyedVersion` covers each named version up to the latest||
+|A rollback exited with 0 although a path was destroyed or purged|The path index has a third section for paths without a secret, at one entry for each tombstone|The comparison of commits finds them too, but reads the whole cluster and needs `read:*`. In the section of soft deletions they would slow `list --deleted` and each key scan|
+|A put or delete from a slow clock, or from `import --keep-versions`, counted as `unchanged`|Replacements and deletions take the voters' time. A plan fails if the two clocks disagree about the target time|Correcting `CreatedAt` would also change the time at which a write counts as dealt, and differ from the put's reply. Planning by the voters' time alone would restore the oldest version of an imported history|
+|A repeated rollback undid a later delete or destroy of its own version|Any change after a marked version needs `--overwrite`||
+|`keys authority retire --force` silently reset `max_versions` and `cas_required`|A policy outlasts its authority, like a revocation|Refusing puts until the policy is set again needs a record that there was one|
 
 ## Timings
 

@@ -37,8 +37,7 @@ func newRollbackCommand() *cobra.Command {
 		Long: "Put the version of TIME again for each path at or below PREFIX that has changed since, and undelete each\n" +
 			"that was deleted since. Each change is a check-and-set, and the replaced value stays in the history. Stop\n" +
 			"the faulty writer first. It prints each path that it changes or cannot restore, and exits with 0 only if\n" +
-			"there is none of the latter. Repeat the command to resume it. It needs read+write+history, and cannot see\n" +
-			"a path of which every version is destroyed." + exitCodeHelp,
+			"there is none of the latter. Repeat the command to resume it. It needs read+write+history." + exitCodeHelp,
 		Example: "  sharevault rollback --prefix accounts --to-time 2026-03-01T12:00:00Z --dry-run",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

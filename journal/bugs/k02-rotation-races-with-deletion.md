@@ -4,4 +4,4 @@
 
 The cause, fix and cost are those of [the unreadable soft-deleted secrets](writer-key-removal-breaks-undelete.md). The scan now finds a path in either state, because a node adds its new index entry before it removes the old one, and a rewrite keeps the version.
 
-**Tests.** `integration.TestRotationKeepsDeletedSecretsAndVersions`, `replica.TestIndexHasARestorablePathAtEveryMoment`.
+**Tests.** `integration.TestRotationKeepsDeletedSecretsAndVersions`, `replica.TestIndexHasAWrittenPathAtEveryMoment`.

@@ -21,6 +21,9 @@ const (
 	OutcomeDeleted bulk.Outcome = "deleted"
 )
 
+// maxClockError bounds the difference between the writer's and the nodes' time of a put that a plan accepts.
+const maxClockError = 2 * time.Second
+
 // ErrNotRestorable reports a path whose secret of the target time is erased, or is unknown.
 var ErrNotRestorable = errors.New("cannot be restored")
 
@@ -41,11 +44,18 @@ func getMarker(targetTime time.Time) string {
 	return fmt.Sprint("rollback to ", targetTime.UnixMicro())
 }
 
-// planStep decides a path from its versions, of which it has at least one.
-func planStep(path string, versions []client.VersionInfo, options *Options) (Step, error) {
-	latest, targetTime := versions[0], options.TargetTime
+// planStep decides a path from its history, which has at least one version.
+func planStep(path string, history *client.History, options *Options) (Step, error) {
+	latest, targetTime := history.Versions[0], options.TargetTime
 	step := Step{Path: path, Outcome: OutcomeUnchanged, LatestVersion: latest.Version}
-	source, err := findSource(path, versions, targetTime)
+	markedIndex := slices.IndexFunc(history.Versions, func(v client.VersionInfo) bool {
+		return v.HasMarker(path, getMarker(targetTime))
+	})
+	if !options.OverwritesLaterWrites && (markedIndex > 0 || markedIndex == 0 && !latest.IsReadable()) {
+		return step, fmt.Errorf("%w: an earlier run restored it as version %d, and a put or a delete has followed; "+
+			"--overwrite restores it again", client.ErrConflict, history.Versions[markedIndex].Version)
+	}
+	source, err := findSource(path, history, targetTime)
 	switch {
 	case err != nil:
 		return step, err
@@ -54,10 +64,6 @@ func planStep(path string, versions []client.VersionInfo, options *Options) (Ste
 		step.Outcome = OutcomeDeleted
 	case source == nil:
 		step.Outcome = OutcomeKept
-	case source.Version != latest.Version && !options.OverwritesLaterWrites &&
-		source.HasMarker(path, getMarker(targetTime)):
-		return step, fmt.Errorf("%w: an earlier run restored it as version %d, and version %d has followed; "+
-			"--overwrite restores it again", client.ErrConflict, source.Version, latest.Version)
 	case !source.HasSecret():
 		return step, fmt.Errorf("%w: version %d is erased", ErrNotRestorable, source.Version)
 	case source.Version != latest.Version || !latest.IsReadable():
@@ -67,7 +73,8 @@ func planStep(path string, versions []client.VersionInfo, options *Options) (Ste
 }
 
 // findSource returns the highest version with the secret that was readable at targetTime, or nil if none was.
-func findSource(path string, versions []client.VersionInfo, targetTime time.Time) (*client.VersionInfo, error) {
+func findSource(path string, history *client.History, targetTime time.Time) (*client.VersionInfo, error) {
+	versions := history.Versions
 	// The put of an earlier run may have evicted the original.
 	index := slices.IndexFunc(versions, func(v client.VersionInfo) bool {
 		return v.HasSecret() && v.HasMarker(path, getMarker(targetTime))
@@ -76,6 +83,9 @@ func findSource(path string, versions []client.VersionInfo, targetTime time.Time
 		return &versions[index], nil
 	}
 	index = slices.IndexFunc(versions, func(v client.VersionInfo) bool { return !v.CreatedAt.After(targetTime) })
+	if err := checkClocks(history, index, targetTime); err != nil {
+		return nil, err
+	}
 	switch oldest := versions[len(versions)-1]; {
 	case index < 0 && oldest.Version == 1:
 		return nil, nil
@@ -85,7 +95,7 @@ func findSource(path string, versions []client.VersionInfo, targetTime time.Time
 	}
 	source := &versions[index]
 	switch {
-	case index > 0 && !source.ReplacedAt.After(targetTime):
+	case index > 0 && versions[index-1].Version > source.Version+1 && !source.ReplacedAt.After(targetTime):
 		return nil, fmt.Errorf("%w: the versions between %d and %d are no longer retained; "+
 			"version %d was the latest until %s",
 			ErrNotRestorable, source.Version, versions[index-1].Version, source.Version,
@@ -94,4 +104,37 @@ func findSource(path string, versions []client.VersionInfo, targetTime time.Time
 		return nil, nil
 	}
 	return source, nil
+}
+
+// checkClocks returns an error if the nodes' clocks contradict that the version at index, or none if that is -1,
+// was the latest at targetTime. An import that keeps the creation times has the effect of a slow clock.
+func checkClocks(history *client.History, index int, targetTime time.Time) error {
+	versions := history.Versions
+	// getPutTime returns a lower bound by the nodes' clocks, or zero. It is exact unless a gap precedes the version.
+	getPutTime := func(index int) time.Time {
+		if index == 0 && !history.LastPutAt.IsZero() {
+			return history.LastPutAt
+		} else if index+1 < len(versions) {
+			return versions[index+1].ReplacedAt
+		}
+		return time.Time{}
+	}
+	successorIndex, suspectIndex := index-1, -1
+	if index < 0 {
+		successorIndex = len(versions) - 1
+	}
+	if index >= 0 && getPutTime(index).After(targetTime.Add(maxClockError)) {
+		suspectIndex = index
+	} else if successorIndex >= 0 && (index < 0 || versions[successorIndex].Version == versions[index].Version+1) {
+		if putTime := getPutTime(successorIndex); !putTime.IsZero() && putTime.Before(targetTime.Add(-maxClockError)) {
+			suspectIndex = successorIndex
+		}
+	}
+	if suspectIndex < 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: its writer dates version %d at %s, and the nodes at %s; "+
+		"choose a time outside that interval, or restore a version by its number",
+		ErrNotRestorable, versions[suspectIndex].Version, versions[suspectIndex].CreatedAt.Format(time.RFC3339Nano),
+		getPutTime(suspectIndex).Format(time.RFC3339Nano))
 }

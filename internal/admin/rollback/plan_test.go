@@ -48,9 +48,19 @@ func TestPlanStep(t *testing.T) {
 		"gap over the target time": {versions: versions{latest, newVersion(2, 10, targetSecond, 0, 0)}},
 		"evicted":                  {versions: versions{latest, newVersion(8, 110, 200, 0, 0)}},
 		"destroyed later":          {versions: versions{newVersion(9, 10, 0, 120, client.DeletionDestroyed)}},
+		"slow writer":              {versions: versions{newVersion(9, 50, 0, 0, 0), newVersion(8, 10, 150, 0, 0)}},
+		"slow writer behind a gap": {
+			versions: versions{latest, newVersion(8, 50, 200, 0, 0), newVersion(2, 10, 150, 0, 0)},
+		},
+		"fast writer": {versions: versions{latest, newVersion(8, 10, 50, 0, 0)}},
+		"put in flight at the target time": {
+			versions{newVersion(9, targetSecond+1, 0, 0, 0), newVersion(8, 10, targetSecond, 0, 0)},
+			Step{Outcome: OutcomeRestored, SourceVersion: 8},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			actual, err := planStep("", testCase.versions, &Options{TargetTime: time.Unix(targetSecond, 0)})
+			history := client.History{Versions: testCase.versions}
+			actual, err := planStep("", &history, &Options{TargetTime: time.Unix(targetSecond, 0)})
 			if testCase.expected == (Step{}) {
 				require.ErrorIs(t, err, ErrNotRestorable)
 				return

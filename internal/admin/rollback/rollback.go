@@ -68,7 +68,7 @@ type runner struct {
 }
 
 // Run returns nil only if it has found a path, and each is in its state of the target time or is [OutcomeKept].
-// It continues past a path that fails. It cannot find a path of which no version has a secret.
+// It continues past a path that fails.
 func Run(ctx context.Context, store Store, options Options, driver bulk.Options) (bulk.Progress, error) {
 	directory, err := client.ParsePrefix(options.Prefix)
 	if err != nil {
@@ -93,7 +93,7 @@ func Run(ctx context.Context, store Store, options Options, driver bulk.Options)
 func (r *runner) listPages(ctx context.Context, directory, cursor string, emit func(bulk.Page[Step]) error) error {
 	for {
 		scanned, err := r.store.ScanPaths(ctx,
-			client.ScanOptions{Prefix: directory, Start: cursor, IncludesSoftDeleted: true})
+			client.ScanOptions{Prefix: directory, Start: cursor, IncludesErased: true})
 		if err != nil {
 			return err
 		}
@@ -138,13 +138,25 @@ func (r *runner) processPath(ctx context.Context, step *Step) (bulk.Outcome, err
 // planPath returns no outcome for a path without a version.
 func (r *runner) planPath(ctx context.Context, path string) (Step, error) {
 	history, err := r.store.GetHistory(ctx, path)
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
+	if err == nil && len(history.Versions) == 0 && history.DestroyedVersion > 0 {
+		// The path has got settings since its purge, which only a read describes.
+		var secret client.Secret
+		if secret, err = r.store.GetVersion(ctx, path, 0); err == nil {
+			clear(secret.Value)
+			err = fmt.Errorf("%w: version %d was written during the rollback", client.ErrConflict, secret.Version)
+		}
+	}
+	if purged, isPurged := errors.AsType[*client.DeletedError](err); isPurged {
+		history.Versions = []client.VersionInfo{{
+			Version: purged.Version, CreatedAt: purged.CreatedAt, DeletedAt: purged.DeletedAt, Deletion: purged.Kind,
+		}}
+	} else if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return Step{}, err
 	}
 	if len(history.Versions) == 0 {
 		return Step{Path: path}, nil
 	}
-	return planStep(path, history.Versions, &r.Options)
+	return planStep(path, &history, &r.Options)
 }
 
 // attemptPath plans only once, so that a retry does not overwrite a write that has followed the plan.

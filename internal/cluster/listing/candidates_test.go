@@ -80,6 +80,9 @@ func TestScanMergesSoftDeletedPathsAtEveryLimit(t *testing.T) {
 		c.setPresence(pathindex.SoftDeletedPrefix+path, pathindex.Present)
 	}
 	c.setPresence(pathindex.SoftDeletedPrefix+"a/6", pathindex.Absent)
+	for _, path := range []string{"1", "a/3", "a/7", "sys/c"} {
+		c.setPresence(pathindex.ErasedPrefix+path, pathindex.Present)
+	}
 	for limit := uint32(1); limit <= 12; limit++ {
 		scanAll := func(prefix string, selection Selection) (paths []string) {
 			request := ScanRequest{Scope: Scope{Prefix: prefix, IsRecursive: true}, Limit: limit, Selection: selection}
@@ -101,5 +104,8 @@ func TestScanMergesSoftDeletedPathsAtEveryLimit(t *testing.T) {
 		require.Equal(t, []string{"0", "a/2", "a/3", "a/4", "y", "zz"}, scanAll("", SelectDeleted))
 		require.Equal(t, []string{"a/2", "a/3", "a/4"}, scanAll("a/", SelectDeleted))
 		require.Equal(t, []string{"sys/a", "sys/b"}, scanAll("sys/", SelectAll))
+		require.Equal(t, []string{"a/1", "a/2", "a/3", "a/4", "a/5", "a/7"}, scanAll("a/", SelectWritten))
+		require.Equal(t, []string{"0", "1", "a/1", "a/2", "a/3", "a/4", "a/5", "a/7", "b", "y", "z", "zz"},
+			scanAll("", SelectWritten))
 	}
 }

@@ -75,6 +75,8 @@ const (
 	SelectAll
 	// SelectDeleted selects the other paths that have a version with a secret.
 	SelectDeleted
+	// SelectWritten adds to SelectAll the paths of which every version is erased.
+	SelectWritten
 	selectionCount
 )
 

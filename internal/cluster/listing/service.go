@@ -48,10 +48,16 @@ func (s *Service) HandleScan(request *ScanRequest) (*ScanReply, error) {
 		if request.Selection != SelectDeleted {
 			reply.Entries, reply.End = s.scanEntries(cursor, "", request, &reply.Ranges)
 		}
-		if request.Selection != SelectReadable {
-			cursor.SeekPath(pathindex.SoftDeletedPrefix + max(request.Start, request.Prefix))
-			entries, end := s.scanEntries(cursor, pathindex.SoftDeletedPrefix, request, &reply.Ranges)
+		addEntries := func(indexPrefix string) {
+			cursor.SeekPath(indexPrefix + max(request.Start, request.Prefix))
+			entries, end := s.scanEntries(cursor, indexPrefix, request, &reply.Ranges)
 			reply.mergeEntries(entries, end, int(request.Limit))
+		}
+		if request.Selection != SelectReadable {
+			addEntries(pathindex.SoftDeletedPrefix)
+		}
+		if request.Selection == SelectWritten {
+			addEntries(pathindex.ErasedPrefix)
 		}
 	})
 	s.retainCurrentRanges(&reply.Ranges, reply.MapVersion)

@@ -42,6 +42,12 @@ func (s *State) applyDelete(command *Command) {
 			}
 		}
 	})
+	// A backup may still hold a named version that the register no longer retains.
+	for _, version := range command.Versions {
+		if !isSoft && version <= s.Version {
+			s.DestroyedVersion = max(s.DestroyedVersion, version)
+		}
+	}
 	if isPurge {
 		s.History, s.CustomMetadata = History{DestroyedVersion: s.DestroyedVersion}, ""
 	}
@@ -60,7 +66,7 @@ func (s *State) applyUndelete(command *Command) {
 func (v *Value) markDeleted(command *Command) {
 	switch {
 	case v.IsReadable():
-		v.DeletedAt, v.Deletion = max(command.IssuedAt, 1), command.Deletion
+		v.DeletedAt, v.Deletion = cmp.Or(command.voterTime, command.IssuedAt, 1), command.Deletion
 		if v.Deletion == DeletionSoft {
 			v.RetainedUntil = command.RetainedUntil
 		}

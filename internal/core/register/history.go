@@ -16,7 +16,7 @@ const minStableTime Timestamp = 60_000_000
 // RetainedVersion is a version that a put has replaced. Its CheckedVersion and CustomMetadata are zero.
 type RetainedVersion struct {
 	Value
-	// ReplacedAt is the CreatedAt of the version that followed.
+	// ReplacedAt is the voters' time of the put that followed.
 	ReplacedAt Timestamp
 	// ExpiresAt is the time from which a [CommandExpire] removes the version.
 	ExpiresAt Timestamp
@@ -186,7 +186,7 @@ func (s *State) applyPut(command *Command) {
 	if previous.Version != 0 && previous.Deletion != DeletionPurged {
 		previous.CheckedVersion, previous.CustomMetadata = 0, ""
 		candidates = append(candidates, RetainedVersion{
-			Value: previous, ReplacedAt: s.CreatedAt, ExpiresAt: now + cmp.Or(command.Policy.Retention, DefaultRetention),
+			Value: previous, ReplacedAt: now, ExpiresAt: now + cmp.Or(command.Policy.Retention, DefaultRetention),
 			IsStable: now > cmp.Or(s.LatestSince, previous.CreatedAt)+minStableTime,
 		})
 	}

@@ -106,7 +106,7 @@ func TestStabilityFollowsTheClocksOfTheVoters(t *testing.T) {
 	for _, version := range state.Retained {
 		require.Equal(t, version.Version == 1, version.IsStable, "version %d", version.Version)
 	}
-	require.Equal(t, 9002*testSecond, state.Retained[0].ReplacedAt)
+	require.Equal(t, 202*testSecond, state.Retained[0].ReplacedAt)
 	require.Equal(t, 202*testSecond+DefaultRetention, state.Retained[0].ExpiresAt)
 }
 
@@ -250,4 +250,19 @@ func TestPlainReadReplyOmitsTheHistory(t *testing.T) {
 		sizes = append(sizes, len(codec.Encode(NewReadReply(record, new(Retraction), new(ReadRequest), Voter{}))))
 	}
 	require.Len(t, slices.Compact(sizes), 1)
+}
+
+func TestDestroyRecordsAVersionThatIsNoLongerRetained(t *testing.T) {
+	f := newHistoryFixture(t, 1, 3)
+	f.applyDelete(DeletionSoft, 2)
+	require.Zero(t, f.DestroyedVersion)
+	f.applyDelete(DeletionDestroyed, 2, 4)
+	require.EqualValues(t, 2, f.DestroyedVersion, "version 4 is not written yet")
+	f.expectWrites(3)
+}
+
+func TestDeletionTimeFollowsTheClocksOfTheVoters(t *testing.T) {
+	f := newHistoryFixture(t, 1, 1)
+	f.Apply(&Command{Kind: CommandDelete, Deletion: DeletionSoft, Birth: f.now, IssuedAt: 1, voterTime: f.now + 1})
+	require.Equal(t, f.now+1, f.DeletedAt)
 }

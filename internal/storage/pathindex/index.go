@@ -33,6 +33,9 @@ const (
 // that byte, so these entries follow all paths, and a listing after a mass delete steps over none.
 const SoftDeletedPrefix = "\xff"
 
+// ErasedPrefix precedes a written path of which no version has a secret. These entries come last.
+const ErasedPrefix = SoftDeletedPrefix + "\xff"
+
 const (
 	// maxPendingCount is the number of unsorted changes at which they become a run.
 	maxPendingCount = 8192

@@ -26,22 +26,37 @@ func mayBeSoftDeleted(record *register.Record) bool {
 	return isHidden(&record.Committed.State) || isHidden(&record.GetLatest().State) || record.IsAbstaining()
 }
 
+func mayBeErased(record *register.Record) bool {
+	isErased := func(state *register.State) bool { return state.Version != 0 && !state.HasWrites() }
+	return isErased(&record.Committed.State) || isErased(&record.GetLatest().State)
+}
+
+// deletedSections describes the parts of the index that follow the readable paths.
+var deletedSections = [...]struct {
+	prefix    string
+	hasRecord func(*register.Record) bool
+}{{pathindex.SoftDeletedPrefix, mayBeSoftDeleted}, {pathindex.ErasedPrefix, mayBeErased}}
+
 // reportPresence must be called with the key's range locked, after the store has
 // the change from previous to current. A scan between two of its reports finds a
-// path that is being deleted or undeleted in at least one of its two entries.
+// path that is being deleted or undeleted in at least one of its entries.
 func (r *Replica) reportPresence(path string, previous, current *register.Record) {
 	if r.OnPresenceChange == nil {
 		return
 	}
-	isLoading, wasDeleted, isDeleted := r.isLoadingPresences.Load(), mayBeSoftDeleted(previous), mayBeSoftDeleted(current)
-	if isDeleted && (!wasDeleted || isLoading) {
-		r.OnPresenceChange(pathindex.SoftDeletedPrefix+path, pathindex.Present)
+	isLoading := r.isLoadingPresences.Load()
+	for _, section := range deletedSections {
+		if section.hasRecord(current) && (isLoading || !section.hasRecord(previous)) {
+			r.OnPresenceChange(section.prefix+path, pathindex.Present)
+		}
 	}
 	if presence := getPresence(current); presence != getPresence(previous) || isLoading {
 		r.OnPresenceChange(path, presence)
 	}
-	if wasDeleted && !isDeleted {
-		r.OnPresenceChange(pathindex.SoftDeletedPrefix+path, pathindex.Absent)
+	for _, section := range deletedSections {
+		if section.hasRecord(previous) && !section.hasRecord(current) {
+			r.OnPresenceChange(section.prefix+path, pathindex.Absent)
+		}
 	}
 }
 
@@ -66,8 +81,10 @@ func (r *Replica) LoadPresences(ctx context.Context, add func(path string, prese
 		if presence := getPresence(&record); err == nil && presence != pathindex.Absent {
 			err = add(record.Path, presence)
 		}
-		if err == nil && mayBeSoftDeleted(&record) {
-			err = add(pathindex.SoftDeletedPrefix+record.Path, pathindex.Present)
+		for _, section := range deletedSections {
+			if err == nil && section.hasRecord(&record) {
+				err = add(section.prefix+record.Path, pathindex.Present)
+			}
 		}
 		return err
 	})

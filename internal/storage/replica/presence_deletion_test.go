@@ -14,7 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/store/storetest"
 )
 
-func TestIndexHasARestorablePathAtEveryMoment(t *testing.T) {
+func TestIndexHasAWrittenPathAtEveryMoment(t *testing.T) {
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4),
 		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
 	require.NoError(t, err)
@@ -25,12 +25,15 @@ func TestIndexHasARestorablePathAtEveryMoment(t *testing.T) {
 	require.NoError(t, err)
 	live, deleted := register.Value{Version: 1}, register.Value{Version: 1, DeletedAt: 1, Deletion: register.DeletionSoft}
 	entries := map[string]pathindex.Presence{}
-	for index, value := range []register.Value{live, deleted, live, deleted, {Version: 1, DeletedAt: 1}} {
+	erased := register.Value{Version: 1, DeletedAt: 1}
+	for index, value := range []register.Value{live, deleted, live, deleted, erased, {Version: 2}} {
 		target.OnPresenceChange = func(path string, presence pathindex.Presence) {
 			if entries[path] = presence; presence == pathindex.Absent {
 				delete(entries, path)
 			}
-			require.Equal(t, value.HasSecret(), len(entries) > 0, "step %d", index)
+			require.NotEmpty(t, entries, "step %d", index)
+			isRestorable := entries["a"] != pathindex.Absent || entries[pathindex.SoftDeletedPrefix+"a"] != pathindex.Absent
+			require.True(t, isRestorable || !value.HasSecret(), "step %d", index)
 		}
 		require.NoError(t, target.MergeRecord(&register.Record{Path: "a", Committed: register.Proposal{
 			Ballot: register.Ballot{Time: register.Timestamp(index + 1)}, State: register.State{Value: value},
@@ -41,6 +44,8 @@ func TestIndexHasARestorablePathAtEveryMoment(t *testing.T) {
 			return nil
 		}))
 		require.Equal(t, entries, loaded)
+		require.Len(t, entries, 1, "step %d", index)
+		require.Equal(t, value.HasSecret(), entries[pathindex.ErasedPrefix+"a"] == pathindex.Absent, "step %d", index)
 	}
 }
 

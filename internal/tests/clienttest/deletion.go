@@ -54,6 +54,11 @@ func (s *MemoryStore) ApplyToVersions(
 ) (latest uint64, err error) {
 	err = s.useRecord(path, func(r *record) error {
 		latest = r.getLatest().Version
+		for _, version := range versions {
+			if action == client.ActionDestroy && version <= latest {
+				r.destroyedVersion = max(r.destroyedVersion, version)
+			}
+		}
 		r.applyAction(action, func(candidate uint64) bool { return slices.Contains(versions, candidate) })
 		return nil
 	})

@@ -258,6 +258,23 @@ func TestIncrementReadsOnlyChangedPathsAndFollowsAMove(t *testing.T) {
 	})
 }
 
+func TestRestoreOmitsAVersionThatWasDestroyedAfterItsEviction(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		chain := c.newBackupChain()
+		c.setMaxVersions(3)
+		c.putValues("leaked", "1")
+		c.putValues("other", "1")
+		chain.takeBackup(nil)
+		firstTime := time.Now()
+		time.Sleep(time.Second)
+		c.putValues("leaked", "2", "3", "4")
+		c.putValues("other", "2", "3", "4")
+		c.applyToVersions("leaked", client.ActionDestroy, 1)
+		chain.takeBackup(nil)
+		require.Equal(t, secretSet{"other": []byte("1")}, chain.restoreBackup(firstTime))
+	})
+}
+
 func TestLiarsAndWrongClocksHideNoChangeFromAnIncrement(t *testing.T) {
 	runCluster(t, clusterOptions{hasLiars: true}, func(t *testing.T, c *cluster) {
 		defer c.endInterception()

@@ -151,6 +151,48 @@ func TestRollbackReportsEachPathThatItDoesNotRestore(t *testing.T) {
 	})
 }
 
+func TestRollbackFailsForErasedMisdatedAndLaterDeletedPaths(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		ctx := t.Context()
+		c.setMaxVersions(3)
+		for _, name := range []string{"closed", "configured", "destroyed", "misdated", "purged", "restored"} {
+			c.putValues("app/"+name, "good")
+		}
+		require.NoError(t, c.client.Purge(ctx, "app/closed"))
+		time.Sleep(time.Second)
+		var failedPaths []string
+		options := rollback.Options{Prefix: "app", TargetTime: time.Now(), OnStep: func(step rollback.Step, err error) {
+			if err != nil {
+				failedPaths = append(failedPaths, step.Path)
+			}
+		}}
+		time.Sleep(time.Minute)
+		require.NoError(t, c.client.Destroy(ctx, "app/destroyed"))
+		require.NoError(t, c.client.Purge(ctx, "app/purged"))
+		require.NoError(t, c.client.Purge(ctx, "app/configured"))
+		require.NoError(t, c.client.UpdateSettings(ctx, "app/configured", client.SettingsChange{MaxVersions: new(5)}))
+		// This is the put of a writer whose clock is slow.
+		misdated := client.Metadata{Version: 2, CreatedAt: options.TargetTime.Add(-time.Millisecond)}
+		_, err := c.client.PutImported(ctx, "app/misdated", []byte("bad"), misdated, client.Condition{Version: 1})
+		require.NoError(t, err)
+		c.putValues("app/restored", "bad")
+
+		expected := []string{"app/configured", "app/destroyed", "app/misdated", "app/purged"}
+		counts, err := c.runRollback(c.client, options)
+		require.ErrorIs(t, err, rollback.ErrNotRestorable)
+		require.ElementsMatch(t, expected, failedPaths)
+		require.Equal(t, map[bulk.Outcome]int{rollback.OutcomeRestored: 1, rollback.OutcomeUnchanged: 1}, counts)
+
+		options.Prefix = "app/restored"
+		for _, action := range []client.Action{client.ActionDelete, client.ActionDestroy} {
+			c.applyToVersions(options.Prefix, action, 3)
+			_, err = c.runRollback(c.client, options)
+			require.ErrorIs(t, err, client.ErrConflict, "a resumed run must not undo a later deletion")
+			c.requireVersions(options.Prefix, map[uint64]string{1: "good", 2: "bad", 3: ""})
+		}
+	})
+}
+
 // Of the shares that were written before the deploy, fewer than 8 of most versions remain in the end.
 func TestRollbackAfterTheLossOfARackAndOfSites(t *testing.T) {
 	runCluster(t, clusterOptions{hasHandoffSite: true}, func(t *testing.T, c *cluster) {
