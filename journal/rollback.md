@@ -50,6 +50,7 @@ A model tester read the code, and ran local clusters.
 |A put or delete from a slow clock, or from `import --keep-versions`, counted as `unchanged`|Replacements and deletions take the voters' time. A plan fails if the two clocks disagree about the target time|Correcting `CreatedAt` would also change the time at which a write counts as dealt, and differ from the put's reply. Planning by the voters' time alone would restore the oldest version of an imported history|
 |A repeated rollback undid a later delete or destroy of its own version|Any change after a marked version needs `--overwrite`||
 |`keys authority retire --force` silently reset `max_versions` and `cas_required`|A policy outlasts its authority, like a revocation|Refusing puts until the policy is set again needs a record that there was one|
+|A dealer with `read+write` and without `history` could ask for the terms of every item of a replaced version|Nodes require `history`, or a worker's rights|Requiring it of workers too would stop the renewal of old versions in an upgraded cluster|
 
 ## Timings
 

@@ -23,6 +23,26 @@ func admitRestoration(request *transport.Request, path string) bool {
 	return mayRead
 }
 
+// admitFetch fails request and returns false unless its sender may compute items of write. For a replaced version
+// that needs the history right, or the rights of a worker, which maintains all versions.
+func (n *node) admitFetch(request *transport.Request, write *refresh.ListedWrite) bool {
+	if !n.admitRefresh(request, write.Path, 0) || !admitRestoration(request, write.Path) {
+		return false
+	}
+	peer := &request.Peer
+	if peer.GetPermissions(write.Path)&access.History != 0 || peer.Rights.AllowsEverywhere(access.WorkerPermissions) {
+		return true
+	}
+	record, err := n.replica.GetRecord(n.clusterMap.HashPath(write.Path))
+	if state := &record.Committed.State; err == nil && state.HasWrite(write.WriteID) && !state.IsCurrent(write.WriteID) {
+		err = newDenial(peer, "restore an item of a replaced version without the history right")
+	}
+	if err != nil {
+		request.Fail(err.Error())
+	}
+	return err == nil
+}
+
 // admitRefresh fails request and returns false unless its sender may refresh path.
 func (n *node) admitRefresh(request *transport.Request, path string, birth register.Timestamp) bool {
 	err := n.validateChange(path, birth)
@@ -48,13 +68,13 @@ func (n *node) serveRefresh(request *transport.Request) {
 			clear(message.Delta)
 		}
 	case protocol.TypeRefreshFetch:
-		if message := new(refresh.FetchRequest); decodeBody(request, message) && n.admitRefresh(request, message.Path, 0) && admitRestoration(request, message.Path) {
+		message := new(refresh.FetchRequest)
+		if decodeBody(request, message) && n.admitFetch(request, &message.ListedWrite) {
 			n.serveFetch(request, message)
 		}
 	case protocol.TypeRefreshStripeTerms:
 		message := new(refresh.StripeTermsRequest)
-		if decodeBody(request, message) && n.admitRefresh(request, message.Path, 0) &&
-			admitRestoration(request, message.Path) {
+		if decodeBody(request, message) && n.admitFetch(request, &message.ListedWrite) {
 			n.startTask(request, func(context.Context) (codec.Message, error) { return n.computeStripeTerms(request, message) })
 		}
 	default:

@@ -18,6 +18,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
+	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/storage/store/storetest"
 )
@@ -123,6 +124,15 @@ func TestNodesEnforceTheRightsToVersions(t *testing.T) {
 		// The history right to one path does not extend to the key of another.
 		byVersion.Path = "other"
 		c.verifyFailure(c.openPeerPool(c.createRestrictedPeer("read:*,history:other")), layout.GetNode(0, 0), &byVersion, denialMessage)
+
+		// The terms with which a dealer restores an item sum to that item.
+		dealerPool := c.openPeerPool(c.createRestrictedPeer("read+write:*"))
+		replaced := refresh.ListedWrite{Path: path, WriteID: byWrite.WriteID}
+		c.verifyFailure(dealerPool, layout.GetNode(0, 0), &refresh.FetchRequest{ListedWrite: replaced}, denialMessage)
+		c.verifyFailure(dealerPool, layout.GetNode(0, 0), &refresh.StripeTermsRequest{ListedWrite: replaced}, denialMessage)
+		latest := refresh.ListedWrite{Path: path, WriteID: values[path+"@3"].WriteID}
+		c.callForReply(dealerPool, layout.GetNode(0, 0), &refresh.StripeTermsRequest{ListedWrite: latest},
+			new(refresh.StripeTermsReply))
 
 		writerPool := c.openPeerPool(c.createRestrictedPeer("write:*"))
 		lowering := register.Command{
