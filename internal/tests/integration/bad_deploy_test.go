@@ -166,7 +166,7 @@ func TestRollbackFailsForErasedMisdatedAndLaterDeletedPaths(t *testing.T) {
 				failedPaths = append(failedPaths, step.Path)
 			}
 		}}
-		time.Sleep(time.Minute)
+		time.Sleep(3 * time.Second) // This exceeds the clock error that a plan accepts.
 		require.NoError(t, c.client.Destroy(ctx, "app/destroyed"))
 		require.NoError(t, c.client.Purge(ctx, "app/purged"))
 		require.NoError(t, c.client.Purge(ctx, "app/configured"))
