@@ -66,3 +66,9 @@ A model tester read the code, and ran local clusters.
 `list --deleted` took 0.3 s for 500 of 5,000 paths, and a dry run 1.2 s for 5,000.
 
 The worst gap was the rollback itself: 89 s for 5,000 paths whose puts took 13 s. The job's throttle took the queueing that the job caused for client load, and fell to its floor. Without yielding, and with 256 paths in progress instead of 512, it took 10.3 s against 6.2 and 7.8 s for the puts. The machine was less busy then, so compare the ratios: 6.6, and 1.3 to 1.7. Yielding is now off for this command, since clients read wrong values until it ends. Its effect on the read p99 was not measured.
+
+## Runs of the independent test
+
+On 50 local processes with the default of 3 versions, under 5,799 random changes and reads of versions: a rack and a site were replaced, the writer key was rotated, and another site was down. A rollback that was killed twice then restored all 500 secrets. A chain of 9 backups restored all 580 paths with their numbers and settings into a new cluster, also after a kill of the import. No destroyed version was read. A gateway that was cut off during a change of `max_versions` evicted nothing.
+
+The rule for destroyed secrets is broad: after 1,068 destroyed versions on 80 paths, `--as-of` omitted all 66 secrets of an earlier backup, named each, and exited with 0.
