@@ -48,6 +48,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Rebuild across sites](rebuild.md)
 - [Rebuild without an operator](automatic-rebuild.md)
 - [Repair of retained versions](repair-of-retained-versions.md)
+- [The pace of returning handoffs](handoff-returns.md)
 - [Share refresh](refresh.md)
 - [One driver for bulk jobs](bulk-jobs.md)
 - [The most exposed writes get the full rate](most-exposed-writes.md)

@@ -97,6 +97,33 @@ A model tester found that a lost record of bindings reopened the lease only in m
 A repair allocates about 10 KB for each item, so a full node collects twice a second. I suspect those collections of the remaining tail
 inside the site, but did not test it.
 
+## A second attempt at the misses
+
+The profile of 700,000 secrets is still flat: helpers 17%, claims 13%, target 7%, plans 5%, listing 4%. I made four small changes together:
+sealed messages from a second pool, no division in `GetPositions`, one allocation in `ListIDs`, and no list of changed keys before the scan of
+margins. They had about 5% of the samples and a fifth of the allocated bytes. **No gain is measurable:** 100, 96 and 103 µs against 102, 96 and 97,
+and 388 MiB as before.
+
+To find what delays reads, I ran 800,000 secrets at a full node's rate and 2,000 reads a second on the idle machine, with switches that were not kept.
+Each variant ran twice. A run in parentheses had 20 s or more of steal time in its batch.
+
+|Variant|Read p99 while rebuilding, ms; quiet is 2.2 to 3.6|µs for each item|
+|-|-|-|
+|The gate has 3 processors, as shipped|5.8, 4.6|92, 102|
+|2 processors|4.6, (5.8)|105, 109|
+|1 processor|4.7, 5.0|91, 92|
+|1, and `GOGC=150`|6.1, (9.2)|91, 96|
+|1, without collapsing huge pages|5.2, (13.8)|96, 93|
+|1, with steps of a quarter of the size|3.9, (3.7)|132, 125|
+|1, at a twelfth of the pace|3.9, (68)||
+
+So the earlier suspicion of the collections was wrong, and so was mine of the gate. A slow repair has a p99 of 3.9 too, probably from the
+degraded reads. The remaining millisecond is the burst of a step. Smaller steps remove it for a third more CPU time, which is 2% of a client's p99 against a cost
+that shared cores would turn into latency. I kept the pace.
+
+The start of a dense node is as flat: 4.8 CPU-µs for each record, of which the store's index takes 1.1, and index lookups, decoding and decryption 0.5 to 0.7 each. Only
+saved digests would halve it, and they must stay consistent with a log that a crash truncates. I did not build that.
+
 ## Independent test
 
 A model tester found one fault. A start that met a lost record of bindings reopened the lease only in memory, and then removed the evidence. A second start before the recovery ended trusted a disk that lacked up to 1,024 bindings. The open lease is now stored first (`TestLeaseStaysOpenAcrossRestartsAfterACorruptRecordOfBindings`). By reading, one case remains: a scrub deletes the first or last record, and the node stops before its next compaction of the bindings. The grant quorum tolerates one such member.

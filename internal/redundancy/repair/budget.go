@@ -74,8 +74,8 @@ func (s NodeSize) EstimateLatestBytes() int64 {
 	return int64(float64(s.LiveBytes) * float64(s.RecordCount) / float64(max(s.countWrites(), 1)))
 }
 
-// EstimateLoadedRecords returns the number of records without history whose loading takes as long as a start.
-// A retained write costs less than half as much as a record.
+// EstimateLoadedRecords returns the record count for [GetDefaultDelay]. A retained write counts as half a record,
+// which keeps the delay at over twice the time of a restart.
 func (s NodeSize) EstimateLoadedRecords() int { return (s.RecordCount + s.countWrites()) / 2 }
 
 // GetDefaultBudget returns the budget of a group whose members each store recordCount

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -58,7 +60,9 @@ func TestSparesTakeRetainedWritesAndEachIsListedForRenewal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGroupWithVersions(t, 1, 3)
 		positions := placement.GetPositions(g.names[0].Key, 0)
-		scheduler := startScheduler(t, g.agents[positions[placement.SlotsPerStripe]])
+		owner, startedAt := g.agents[positions[placement.SlotsPerStripe]], time.Now()
+		owner.Replica.GetTime = func() time.Duration { return time.Since(startedAt) }
+		scheduler := startScheduler(t, owner)
 		g.installEpoch(placement.AllMembers.Remove(positions[0]))
 		time.Sleep(time.Minute)
 		for _, name := range g.names {
@@ -73,7 +77,7 @@ func TestSparesTakeRetainedWritesAndEachIsListedForRenewal(t *testing.T) {
 		var listed []sharing.WriteName
 		for range g.names {
 			listed = append(listed, scheduler.TakeLowMarginWrites(3, 10)...)
-			scheduler.agent.Replica.GetTime = func() time.Duration { return time.Duration(len(listed)) * time.Hour }
+			time.Sleep(time.Minute)
 		}
 		slices.Reverse(listed)
 		require.Equal(t, g.names, listed, "one write in each listing, although no refresh succeeds")
@@ -86,22 +90,22 @@ func TestQueuedWriteIsRepairedAfterAPutHasReplacedIt(t *testing.T) {
 		name, positions := g.names[0], placement.GetPositions(g.names[0].Key, 0)
 		g.removeItem(t, name, 0)
 		home := g.agents[positions[0]].Replica
-		storage := home.Storage
-		home.Storage = fullStorage{storage}
-		for _, spare := range positions[placement.SlotsPerStripe+1:] {
-			g.agents[spare].Replica.Storage = fullStorage{g.agents[spare].Replica.Storage}
-		}
-		g.installEpoch(placement.AllMembers.Remove(positions[placement.SlotsPerStripe]))
-		scheduler := startScheduler(t, g.agents[positions[placement.SlotsPerStripe+1]])
+		var areOrdersLost atomic.Bool
+		areOrdersLost.Store(true)
+		g.wrapCalls(func(
+			ctx context.Context, call CallFunc, node placement.NodeID, request protocol.Request, reply codec.Message,
+		) error {
+			if request.GetType() == protocol.TypeRebuild && areOrdersLost.Load() {
+				return errNotReady
+			}
+			return call(ctx, node, request, reply)
+		})
+		scheduler := startScheduler(t, g.agents[positions[placement.SlotsPerStripe]])
 		time.Sleep(time.Minute)
 		require.Equal(t, 1, scheduler.GetStatistics().ItemCount)
 
-		synctest.Wait()
-		for _, member := range positions[placement.SlotsPerStripe+1:] {
-			g.agents[member].Replica.Storage = g.agents[member].Replica.Storage.(fullStorage).Storage
-		}
-		home.Storage = storage
 		g.commitPut(t, "path-0", sharing.WriteID{2}, []byte("secret"))
+		areOrdersLost.Store(false)
 		time.Sleep(10 * time.Second)
 		require.True(t, home.HasItem(name.WriteID))
 		require.Equal(t, Backlog{}, scheduler.GetStatistics().Backlog)
