@@ -68,6 +68,8 @@ CI failed on a00eb62a after 2,915 s, although it had passed in 1,506 s elsewhere
 
 Pausing two random members for 0.5 s at a time showed a second dependence on speed: slow members kept 1 to 5 items that no record names, so the exact count of items never matched. The count now allows for the stores that the generator has abandoned. A wrong guess on the way: a stack dump with 3,800 goroutines in the garbage collector looked like a hang of the runtime. The process had received 45 s of CPU time in 15 minutes.
 
+The kernel's autogroup scheduler explains that starvation. Each node has its own session, and so an equal share of the CPUs, while a test's driver shares one with all other tests. Four copies of the script on 4 cores left each driver 3% of a core, too little for 300 handshakes within their timeout, and none of the four finished.
+
 Clusters on real time had also shared the machine with those on virtual time, which use every CPU that they reserve. Each cluster test now declares its clock. The virtual ones run beside the simulations, which had left most CPUs idle, and the real ones afterwards: 189 and 180 s, against 147 and 375 s for the former two phases.
 
 Two further tests depended on chance:
