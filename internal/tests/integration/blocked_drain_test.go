@@ -11,30 +11,34 @@ import (
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
 )
 
-// A stripe that returns to a former site needs a refresh first, which a lost version cannot have.
-func TestDrainNamesALostVersionThatCannotMove(t *testing.T) {
+// A stripe that returns to a former site needs a refresh first, which a version that has lost a stripe fails.
+func TestDrainNamesAnOldVersionThatCannotMove(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
 		secrets, operator := c.createRetainingPaths(1), c.newMapOperator()
 		path := secrets.listPaths()[0]
-		drainGroup := func(group placement.GroupID) rebalance.Change {
-			return rebalance.Change{Drained: rebalance.Selection{Groups: []placement.GroupID{group}}}
-		}
 		c.writeSecrets(c.client, secrets)
-		holder := operator.addGroup(4)
-		operator.runUntil(drainGroup(3), nil)
-		c.killNodes(listSiteNodes(3)...)
-		for site := range 3 {
-			c.replaceNodes(listSiteNodes(site)...)
-			c.waitUntilUndecodable(site + 1)
-		}
+		// The group of a new site takes one stripe of one key range from group 3.
+		layout, holder := c.getLayout(path), operator.addGroup(4)
+		stripe, _ := layout.FindStripe(3)
+		require.NoError(t, operator.runSession(func(session *rebalance.Session) error {
+			next, err := session.CreateSuccessor()
+			require.NoError(t, err)
+			return session.Publish(t.Context(), next)
+		}))
+		operator.publishChange(func(next *placement.Map) { next.StartMove(layout.Key.GetRange(), stripe, holder) })
+		operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool {
+			return report.Phase == rebalance.PhaseWaiting
+		})
+		c.replaceNodes(listSiteNodes(0)...)
+		c.waitUntilUndecodable(1)
 		c.writeSecrets(c.client, secrets)
 
-		operator.addGroup(3)
+		drained := rebalance.Selection{Groups: []placement.GroupID{holder}}
 		var report *rebalance.Report
 		err := operator.runSession(func(session *rebalance.Session) (err error) {
 			report, err = session.Run(t.Context(), rebalance.Options{
-				Change: drainGroup(holder), BytesPerSecond: rebalance.DefaultBytesPerSecond,
-				BatchRangeCount: placement.RangeCount, StallTimeout: 8 * time.Second,
+				Change: rebalance.Change{Drained: drained}, BytesPerSecond: rebalance.DefaultBytesPerSecond,
+				BatchRangeCount: placement.RangeCount, StallTimeout: 4 * time.Second,
 			})
 			return err
 		})
@@ -45,7 +49,7 @@ func TestDrainNamesALostVersionThatCannotMove(t *testing.T) {
 		_, err = c.client.ApplyToVersions(t.Context(), path, client.ActionDestroy, []uint64{1})
 		require.NoError(t, err)
 		report = operator.runUntil(rebalance.Change{}, nil)
-		require.Equal(t, []placement.GroupID{holder}, report.RemovedGroups)
+		require.Equal(t, drained.Groups, report.RemovedGroups)
 		require.Empty(t, report.BlockedVersions)
 		c.verifySecrets(c.client, secrets)
 	})
