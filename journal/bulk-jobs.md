@@ -56,3 +56,27 @@ A wrong guess: that a rebuild needed a new protocol, because 168 terms of 1.6 KB
 |Rebalance of a full cluster, 8 batches|3,423|116 s|No clients|
 
 Even the least concurrency saturates 3 cores, so those latencies say little about the probe. The next measurement is `scripts/bulk-benchmark` with `rebalance rebuild` at two sizes on an idle machine.
+
+## Independent test
+
+The tester was a model. **The rebalance was slow, not stalled.** On 4 shared cores, once each:
+
+|Cluster and clients|Job|Time|
+|-|-|-|
+|5 sites, 2,000 secrets, 200 requests a second|Rebalance: 512 moves, 1,085 stripes|35 s, after 27 s for `status --wait-healthy` and `dev add-group`|
+|The same, beside other tests|Rebuild: 1,724 stripes|53 s|
+|12 delayed sites, 400 secrets, 20 requests a second|Rebalance: 441 moves, 158 stripes|70 s, of which about 30 s preceded the first move|
+
+The placement by distance moves 441 key ranges for one new group, in 4 batches that each publish a map and wait for the votes. So the time depends little on the number of secrets, and 105 s for all steps was too short. The run at 2,400 requests a second was not repeated, and both jobs still lack figures from an idle machine.
+
+|Find|Cause|Fix|
+|-|-|-|
+|`keys writer rewrite` failed for every lost old version|It counted as unreadable at its third attempt. The mock failed at once, but a cluster takes 5 s, so the retries ended after the second. A quick failure was given up after 0.4 s|It counts as unreadable 2.5 s after its first failure|
+|A lost old version stalled a drain, with only a count of items|A move to a former site needs a refresh. The earlier test drained within a site|The error names the path and version. A copy without the refresh could give a site two stripes, and an automatic destroy could erase a version whose disks return|
+|A rewrite printed "50% done" throughout|The reserved paths are one of its two parts|No estimate without the fractions of pages|
+
+These found nothing:
+
+- All 10 nodes of the former group of an unmoved stripe were replaced, 3 at a time. Its 3 versions kept 7 items, and the next run moved them.
+- `rebalance --lost-site` finished beside 4 lost old versions.
+- Both shards of a rewrite of 1,500 secrets were killed 3 times under writes. No value remained under the old key. No kill followed the end of a page of user paths, so only unit tests cover a resumed cursor.

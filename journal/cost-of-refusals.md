@@ -66,3 +66,7 @@ Two of nine overloads collapsed before and none after, which is too few runs to 
 - A write whose caller has left is settled outside the limiter, which therefore undercounts the writes in progress.
 - At saturation, hedges add up to a tenth to the calls of reads, which is their budget. They spend no redundancy.
 - The onset takes 1 to 2 s, in which requests time out, because an open loop starts like a closed one.
+
+## Independent test
+
+The tester was a model. One HTTP/2 connection sent 3,000 requests a second for 6 s to a gateway of 40 nodes on 4 shared cores: reads, 64 KiB and small puts, deletes and metadata writes. Each of the 7,247 served requests had its start and outcome records. The omitted counts summed to exactly the 11,961 refusals without a record, and no refused put took effect. Refusals ended within the first second at 200 requests a second. With an idle store, up to 200 concurrent 64 KiB uploads on one connection caused no refusal during a forced second of shedding.

@@ -41,3 +41,11 @@ For the same reason, a secret with two lost stripes is refreshed before either m
 ## Limit found by reading
 
 A put that the lost groups had committed, and one survivor had only accepted, is a copy in both targets. If it also has fewer than 8 items left, a ballot may omit it, although a client in the lost region may have read it. It was never acknowledged.
+
+## Independent test
+
+The tester was a model. These ran once each, with 30 secrets in 6 sites under the goal `site`. Each ended whole, and read every secret after the loss of two further sites:
+
+- Two dead nodes in surviving groups. The run stalled with `home_unavailable` until they were replaced, so the runbook now says to replace them first. `status` meanwhile gave 4 shares as its lower bound, although every secret was readable.
+- The second site died during the moves from the first, some of which had it as their target.
+- Both died and were declared in separate commands, and a surviving site lost power during the moves.

@@ -27,3 +27,7 @@ Only the votes of one group end a round. The others arrive 10 to 60 ms early, an
 The gain is about 10 ms, at the price of a third more syncs, whose CPU time is within the noise. The shared disk is then the limit: the pacer turns on again as syncs slow down. A node with its own disk is unpaced at the design load, so there the slack should instead save syncs. That was not measured.
 
 At saturation, the first version made 1.5 syncs for an operation in one window, against 1.1. A congested client therefore gives no slack.
+
+## Independent test
+
+The tester was a model. The store's test checked only the time of a callback with slack, and the simulation's disk ignores the slack. `TestWriteWithSlackSurvivesAPowerLossAtItsCallback` now loses power at each callback, and fails if the callback runs at its deadline instead of after its sync.
