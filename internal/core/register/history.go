@@ -138,13 +138,25 @@ func (s *State) FindVersion(version uint64) *Value {
 	return selectVersion(&s.Value, &s.History, version)
 }
 
-// FindSuccessor returns the write that must be verified before an obsolete item of version is erased, or
-// nil. That is the refresh of the version, or the latest if s lacks the version or version is 0.
-func (s *State) FindSuccessor(version uint64) *Value {
-	if successor := cmp.Or(s.FindVersion(version), &s.Value); successor.HasSecret() {
-		return successor
+// AllSuccessors iterates over the writes that must be verified before an obsolete item of writeID is erased.
+// That is the refresh of its version, or the latest write if s lacks the version. version is 0 if unknown.
+// Unless s names writeID, each refreshed version may then be that of the item.
+func (s *State) AllSuccessors(writeID sharing.WriteID, version uint64) iter.Seq[*Value] {
+	return func(yield func(*Value) bool) {
+		for value := range s.AllVersions() {
+			if value.Version == version || value.WriteID == writeID || value.GetPayloadWriteID() == writeID {
+				if value.HasSecret() {
+					yield(value)
+				}
+				return
+			}
+		}
+		for value := range s.AllWrites() {
+			if (value == &s.Value || version == 0 && value.RefreshedAt != 0) && !yield(value) {
+				return
+			}
+		}
 	}
-	return nil
 }
 
 // updateVersions calls update with each version of s, and leaves the copies of s unchanged.

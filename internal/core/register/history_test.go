@@ -169,7 +169,7 @@ func TestMaintenanceActsOnARetainedWrite(t *testing.T) {
 	require.Equal(t, StatusApplied, f.applyCommand(refresh))
 	require.False(t, f.HasWrite(original.WriteID))
 	require.Equal(t, original.WriteID, f.FindVersion(2).GetPayloadWriteID())
-	require.Equal(t, f.FindVersion(2), f.FindSuccessor(2))
+	require.Equal(t, []*Value{f.FindVersion(2)}, slices.Collect(f.AllSuccessors(original.WriteID, 2)))
 	require.Equal(t, previous.Value, f.Value)
 	require.True(t, f.preservesValue(&previous))
 	require.Equal(t, StatusConflict, f.applyCommand(refresh))
@@ -177,7 +177,7 @@ func TestMaintenanceActsOnARetainedWrite(t *testing.T) {
 	previous = f.State
 	f.applyDelete(DeletionDestroyed, 2)
 	require.False(t, f.preservesValue(&previous), "a read of version 2 must not omit its destroy")
-	require.Nil(t, f.FindSuccessor(2))
+	require.Empty(t, slices.Collect(f.AllSuccessors(original.WriteID, 2)))
 }
 
 func TestLoweringTheVersionLimitNeedsPermission(t *testing.T) {

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -20,6 +19,8 @@ type departureTask struct {
 	copy   stripeCopy
 	// current names the committed write, which differs from that of the item if it has replaced it.
 	current sharing.WriteName
+	// pendingCount counts the unconfirmed tasks of the departure, which has one for each successor.
+	pendingCount *int
 }
 
 // isRedundant reports whether the answers so far let this member erase its item.
@@ -51,6 +52,9 @@ func (a *Agent) ConfirmDepartures(ctx context.Context) {
 		)
 		var keys []placement.KeyID
 		for _, task := range tasks {
+			if *task.pendingCount--; *task.pendingCount > 0 {
+				continue
+			}
 			a.Replica.FinishDeparture(task.Departure, false)
 			// The write may be superseded, of which no commit notice tells a former holder. The
 			// holders of a stripe start at different ages, so that their ballots contend less.
@@ -68,20 +72,30 @@ func (a *Agent) ConfirmDepartures(ctx context.Context) {
 func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*departureTask) {
 	itemBuffer := make([]byte, replica.ItemBufferSize)
 	a.Gate.RunEach(len(departures), func(index int) {
-		task := &departureTask{Departure: departures[index]}
-		task.item, task.stripe = a.describeItem(task.WriteName, itemBuffer)
-		record, err := a.Replica.GetRecord(task.Key)
+		departure := departures[index]
+		item, stripe := a.describeItem(departure.WriteName, itemBuffer)
+		record, err := a.Replica.GetRecord(departure.Key)
 		committed := &record.Committed.State
-		value := cmp.Or(committed.FindWrite(task.WriteID), committed.FindSuccessor(task.Version))
+		values := []*register.Value{committed.FindWrite(departure.WriteID)}
+		if values[0] == nil {
+			values = slices.DeleteFunc(
+				slices.Collect(committed.AllSuccessors(departure.WriteID, departure.Version)),
+				func(value *register.Value) bool { return !a.Replica.MustVerifySuccessor(departure.Key, value) },
+			)
+		}
 		switch {
-		case err != nil || !committed.HasWrite(task.WriteID) && !a.Replica.MustVerifySuccessor(task.Key, value):
-			a.Replica.FinishDeparture(task.Departure, err == nil)
-		case !task.item.IsPresent:
-			a.Replica.FinishDeparture(task.Departure, a.Replica.IsItemAbsent(task.WriteName))
+		case err != nil || len(values) == 0:
+			a.Replica.FinishDeparture(departure, err == nil)
+		case !item.IsPresent:
+			a.Replica.FinishDeparture(departure, a.Replica.IsItemAbsent(departure.WriteName))
 		default:
-			task.current = sharing.WriteName{Key: task.Key, WriteID: value.WriteID}
-			task.holder = value.Locations[task.stripe].GetHolder()
-			tasks = append(tasks, task)
+			pendingCount := len(values)
+			for _, value := range values {
+				tasks = append(tasks, &departureTask{
+					Departure: departure, item: item, stripe: stripe, holder: value.Locations[stripe].GetHolder(),
+					current: sharing.WriteName{Key: departure.Key, WriteID: value.WriteID}, pendingCount: &pendingCount,
+				})
+			}
 		}
 	})
 	return tasks
@@ -106,11 +120,13 @@ func (a *Agent) confirmCopies(
 	}
 	a.runDescribeBatch(ctx, &batch)
 	return slices.DeleteFunc(tasks, func(task *departureTask) bool {
-		isRedundant := task.isRedundant()
-		if isRedundant {
+		if !task.isRedundant() {
+			return false
+		}
+		if *task.pendingCount--; *task.pendingCount == 0 {
 			a.Replica.FinishDeparture(task.Departure, true)
 		}
-		return isRedundant
+		return true
 	})
 }
 

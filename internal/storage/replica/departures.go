@@ -22,7 +22,7 @@ const (
 // An obsolete item waits likewise while [Replica.MustVerifySuccessor] holds.
 type Departure struct {
 	sharing.WriteName
-	// Version is that of the write, or 0 if unknown. See [register.State.FindSuccessor].
+	// Version is that of the write, or 0 if unknown. See [register.State.AllSuccessors].
 	Version uint64
 	// Age counts the intervals that the item has waited.
 	Age int

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -111,11 +112,9 @@ func (w *world) findOrphan(m *machine) error {
 		write := w.checker.writes[sharing.WriteID(id)]
 		state := &write.path.chosen.State
 		_, isPrimary := w.clusterMap.FindStripe(write.path.key, m.id.Group)
-		isLost := func(successor *register.Value) bool {
-			return successor != nil && w.isSlotLost(successor, m.getItem(id))
-		}
+		isLost := func(successor *register.Value) bool { return w.isSlotLost(successor, m.getItem(id)) }
 		value := state.FindWrite(write.id)
-		if value == nil && (isLost(state.FindSuccessor(write.version)) || isLost(state.FindSuccessor(0))) {
+		if value == nil && slices.ContainsFunc(slices.Collect(state.AllSuccessors(write.id, 0)), isLost) {
 			continue // The item stays until its successor is verified. A node may not know its version.
 		}
 		if value == nil || !value.Locations.NamesGroup(m.id.Group) && !isLost(value) {
