@@ -146,13 +146,21 @@ func (m *Map) WithSuspension(term Term, groups GroupSet) *Map {
 
 // GetPair returns the pair of a key range under the arguments of [Map.WithSuspension].
 func (m *Map) GetPair(index RangeIndex) Pair {
-	if m.Suspension == nil {
+	if m.Suspension == nil || m.IsMovingInto(index, m.Suspension.groups.Contains) {
 		return Pair{}
 	}
 	if stripes := m.Suspension.groups.SelectStripes(m.Ranges[index]); stripes.Count() == SuspendedStripeCount {
 		return Pair{Term: m.Suspension.term, Suspended: stripes}
 	}
 	return Pair{}
+}
+
+// IsMovingInto reports whether a key range has an unfinished move to a suspended group from one that is not.
+// Such a range has no pair. Until the new group has inherited the votes, a client with the previous map can read
+// from the previous group and the other suspended one, which a pair does not intersect.
+func (m *Map) IsMovingInto(index RangeIndex, isSuspended func(GroupID) bool) bool {
+	move, isMoving := m.FindMove(index)
+	return isMoving && isSuspended(m.Ranges[index][move.Stripe]) && !isSuspended(move.From)
 }
 
 // isQuorum reports whether both groups of p have minMemberCount of voters.

@@ -51,6 +51,10 @@ func (s *State) CreateRangeReport(
 	report := s.CreateReport(clusterMap, group)
 	if s.Sites != 0 {
 		report.SuspendedStripes = s.GetSuspendedStripes(clusterMap, clusterMap.Ranges[index])
+		isSuspended := func(group placement.GroupID) bool { return s.IsSuspended(clusterMap, group) }
+		if s.Phase == PhaseActive && clusterMap.IsMovingInto(index, isSuspended) {
+			report.Phase = PhaseOpening // The pair of this range gets no vote.
+		}
 	}
 	return report
 }

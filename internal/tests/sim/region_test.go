@@ -38,6 +38,7 @@ func TestRegionFailover(t *testing.T) {
 	checkSeeds(t, firstSiteGoalSeed, 1, counterRegionFaults)
 	checkSeeds(t, firstLiarSeed+firstRegionSeed, 2, counterLies)
 	checkSeeds(t, firstRegionMoveSeed, 1, counterInheritances)
+	checkSeeds(t, firstHistorySeed+firstRegionMoveSeed+77_003, 1) // A range moves to a suspended site.
 }
 
 func (o *runOptions) hasScenarioFrom(firstSeed uint64) bool {
