@@ -268,8 +268,12 @@ func keepsDeletion(proposed register.Value, latest *register.Value) bool {
 	return proposed == *latest || latest.IsSoftDeleted() && latest.IsLogicallyEqual(&proposed)
 }
 
-// addsReadableVersion reports whether proposed has a readable version that known, which may be nil, lacks.
+// addsReadableVersion reports whether proposed has a readable version that known, which may be nil, lacks, or
+// makes a replaced version the readable latest.
 func addsReadableVersion(proposed, known *register.State) bool {
+	if known != nil && proposed.IsReadable() && proposed.Version != known.Version {
+		return true
+	}
 	for value := range proposed.AllWrites() {
 		if !value.IsReadable() {
 			continue

@@ -143,6 +143,9 @@ func TestNodesEnforceTheRightsToVersions(t *testing.T) {
 		// Each right suffices for its own changes, whether or not the latest version is readable.
 		writer := embedded.GetCoordinator(c.openRestrictedClient("write:*"))
 		deleter := embedded.GetCoordinator(c.openRestrictedClient("delete:*"))
+		promotion := register.Proposal{Ballot: newBallot(), State: register.State{Value: values[path+"@2"]}}
+		c.verifyFailure(c.openPeerPool(c.createRestrictedPeer("read+delete:*")), layout.GetNode(0, 0),
+			&register.AcceptRequest{Path: path, Proposal: promotion}, denialMessage)
 		softDelete := register.Command{Kind: register.CommandDelete, Deletion: register.DeletionSoft, Retention: register.DefaultRetention}
 		for _, version := range []uint64{1, 3, 2} {
 			softDelete.Versions = []uint64{version}
