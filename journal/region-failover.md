@@ -76,3 +76,15 @@ A second model reviewed each path that reads or writes the register, and added t
 |The removal or replacement of a pair's group needed no `--accept-data-loss` while the two suspended groups served, although those lack its writes|Review; unit tests|Suspended members do not count as caught up there|
 |Under the default goal, one liar that claimed to be armed disabled a read from 8 scattered share positions|Review; unit test|Only that voter does not count|
 
+
+## A move into the suspended sites
+
+New simulation seeds found a stale read (301977003). With the sites 0 and 1 suspended, a map changed a range from the groups 4, 1, 2, 3 to 0, 1, 2, 3, and the pair 2, 3 committed a put. Every other write quorum of a new layout intersects the reads of the old one, or includes the new group, whose inheritance has fenced that layout. A pair does neither, so the groups 4 and 1 answered a client with the old map.
+
+|Option|Assessment|
+|-|-|
+|A read does not count a group that the other one knows as suspended|Keeps the writes, but the reports of a listing name no key range, and group 1 could later merge from a group 4 that still has the old map. Not built|
+|The pair votes once 8 members of the leaving group have the new map|Keeps the writes, but needs a new exchange and a durable mark. Not built; the way to lift the limit|
+|**Such a range has no pair until its move ends**|One rule for reads, listings and merges. The range refuses writes for the outage, even if the inheritance had finished|
+
+The model has no moves during a suspension, so only the simulation checks this rule.

@@ -28,7 +28,7 @@ A plain read's reply has the same size under each limit (`TestPlainReadReplyOmit
 - **Stability is measured by the voters' clocks** (`LatestSince`). The creation time is the writer's, and an import sets it to the past.
 - **One rule for the proposals that a read may omit.** A plain read could omit an unfinished destroy of an old version, and a read of that version could not. Two rules would also need two states in `Retraction`. Such a ballot now delays plain reads like a put.
 - **Evidence for each new write, and none for an old one.** A ballot used to check only its last write. An earlier put of a batch is now retained, and the refresh of an old version erases its previous items, so both are checked. A failed check fences that command alone. Checking the writes that are already retained would let one lost version block the path.
-- **The successor of an obsolete item depends on its version.** Waiting for all writes of the state would let a lost version prevent every erasure. Waiting for the latest alone would erase a refreshed old version before its refresh is verified; the model's `VERIFY_LATEST_ONLY` shows that. After a restart a node no longer knows the version of an obsolete item, and falls back to the latest.
+- **The successor of an obsolete item depends on its version.** Waiting for all writes of the state would let a lost version prevent every erasure. Waiting for the latest alone would erase a refreshed old version before its refresh is verified; the model's `VERIFY_LATEST_ONLY` shows that. After a restart a node no longer knows the version of an obsolete item; see the independent test.
 - **The history right is a positive rule.** The first design withheld the writes in the retained list. A reader that remembers a write ID would then get its shares in the 2 s between eviction and erasure. A node now sends only the latest write, an undecided one, or one that was the latest within 2 s of its own monotonic clock. Without that last case, a reader could starve on a busy path.
 - **Expiries take 8 bytes each.** The map of soft deletions has an entry of 24 B before its overhead, and was scanned whenever any key was due. With retained versions most of a full node's 2.7 million keys have an expiry. They now wait in a list for each bucket, as 4 bytes of the key and a second, and enter the map when due. This was calculated, not measured at that size.
 - **The irregularity summary hashes the write ID.** With a hash of the key, two missing items of one path cancelled each other, and repair would have seen neither.
@@ -48,7 +48,7 @@ The CPU time rises by 7%, with the longer repair, and the rate of closed-loop pu
 
 - Nodes cannot check that a proposed state follows from the previous one. A modified client with `write` can drop the list, and with `read` too can make an old write the latest. A check against the node's own record would deny honest proposals on each node that has missed a commit, and a refresh would still circumvent it.
 - A node learns an unfinished refresh of an old version from a write quorum of votes, and a ballot adopts it, without the item check that a latest write gets. If three sites lose its items before its commit, that version becomes unreadable.
-- Each version that reaches its retention costs a worker's ballot. A cluster whose secrets are each rewritten less than once a week runs one such ballot for each put. That load is not measured.
+- Each version that reaches its retention costs a worker's ballot. A cluster whose secrets are each rewritten less than once a week runs one such ballot for each put.
 
 ## Verification
 
@@ -57,3 +57,17 @@ The CPU time rises by 7%, with the longer repair, and the rate of closed-loop pu
 - The first run of the new seeds failed the final refresh of a path in 11 of 50 seeds. That check relied on a put to replace each write that has lost a stripe, because the simulation has no rebuild. In seeds with a history it now refreshes each whole write by its ID.
 - That check then excused each superseded refresh under a short retention, and missed the expiry of a soft deletion (seed 300500006). It now requires that the version has ended.
 - `history.CheckVersions` tests necessary conditions for each read of a version. An exact Porcupine model would have needed a new reduction, because the present one assumes that each result holds during one interval.
+
+## Independent test
+
+A second model tested the nodes.
+
+|Suspicion|Result|
+|-|-|
+|A restarted node verifies only the latest write|Confirmed: it erased the item of an old version whose refresh no member had. It now finds the version by the write IDs in the state, or else waits for the latest and each refreshed version. A lost refreshed version can thereby delay the erasure of such items until it ends|
+|An unfinished refresh of an old version is adopted without a check|Confirmed, and [open](bugs/lost-refresh-replaces-retained-version.md)|
+|Many versions expire at once|On 40 processes, 3,018 puts at 150 a second took 45 s of CPU time above the idle load, and their expiries 38 s, in one run. A sample of 37 versions had all expired. The burst was below the limit of 8 a second for each node; a backlog was not run|
+|Batches on a hot path during a failover|2 paths, each with 3 writers and 3 loops of destroys, refreshes and reads of old versions, under virtual time, with each region cut off in one run: 178 puts, 34 destroys, 71 refreshes and 180 reads. No version was wrong, lost or readable after its destroy. The test took 60 s for each region and was not kept|
+|A modified client|The threat model had no statement. Nodes also let a client with only `delete` make a replaced version the readable latest, which they now deny|
+
+Of 400 new seeds with a history (the offsets from 77,000 of 8 scenarios), one failed, by [a bug of the failover](region-failover.md#a-move-into-the-suspended-sites).
