@@ -32,6 +32,8 @@ The cost under the goal `region` is a pause of writes while the first target inh
 
 `selectSums` is one greedy rule, which also yields the former 3, 4, 5 and 9 sums for 12 to 9 shares. Two liars in different sites that coordinate stay undetected, as with 12 shares. All 9 combinations of the bases would detect one in each site, at three times the traffic; that was not built.
 
+The first version selected the sums at each use, which took 60% of the CPU time of `BenchmarkRebuildStripes`: 8.9 ms for a stripe of a lost site, on 3 shared cores. Selecting them once for each task takes 4%, and gives 3.4 ms, or 2.9 ms for a stripe of a lost region. The fuzzer then found that a failed decoding reached the selection with an invalid stripe index.
+
 ## Order of the rebuilds
 
 The first plan was to move both stripes and rebuild once. It stalls on a secret whose second move needs a refresh, because the first stripe is then in a live group without items. So the first stripes are rebuilt between the moves. That also takes every secret from 8 to 12 shares before any goes to 16. A key range keeps 3 voting groups for that time.
@@ -49,3 +51,7 @@ The tester was a model. These ran once each, with 30 secrets in 6 sites under th
 - Two dead nodes in surviving groups. The run stalled with `home_unavailable` until they were replaced, so the runbook now says to replace them first. `status` meanwhile gave 4 shares as its lower bound, although every secret was readable.
 - The second site died during the moves from the first, some of which had it as their target.
 - Both died and were declared in separate commands, and a surviving site lost power during the moves.
+
+## Measured
+
+12 sites of the reference topology with 400 secrets, the goal `region`, and 120 nodes on 3 overloaded cores: the first version moved 1,366 key range stripes and rebuilt 532 stripes in 102 and 114 s, and the final one in 94 s. All secrets were then readable and writable. There is no figure for an idle machine or a large cluster.

@@ -11,6 +11,12 @@ import (
 
 // BenchmarkRebuildStripes measures the signer and all nodes, without network, disk and message log.
 func BenchmarkRebuildStripes(b *testing.B) {
+	for name, lostStripeCount := range map[string]int{"site": 1, "region": 2} {
+		b.Run(name, func(b *testing.B) { measureRebuild(b, lostStripeCount) })
+	}
+}
+
+func measureRebuild(b *testing.B, lostStripeCount int) {
 	const secretCount = 512
 	c := newMemoryCluster(b)
 	var writes []*write
@@ -21,9 +27,11 @@ func BenchmarkRebuildStripes(b *testing.B) {
 	}
 	for b.Loop() {
 		for _, w := range writes {
-			c.removeItems(w, 0, sharing.AllSlots)
+			for stripe := range lostStripeCount {
+				c.removeItems(w, stripe, sharing.AllSlots)
+			}
 		}
-		require.Equal(b, secretCount, c.runPass(defaultOptions).RebuiltStripeCount)
+		require.Equal(b, lostStripeCount*secretCount, c.runPass(defaultOptions).RebuiltStripeCount)
 	}
-	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*secretCount), "µs/stripe")
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*lostStripeCount*secretCount), "µs/stripe")
 }

@@ -63,7 +63,9 @@ func (s *Service) computeTaskTerms(current *session, task *Task, target sharing.
 // listHelperSums returns the sums of t that have helper.
 func (t *Task) listHelperSums(helper placement.NodeID) [][]Source {
 	isHelper := func(source Source) bool { return source.Node == helper }
-	return slices.DeleteFunc(t.listSums(), func(sum []Source) bool { return !slices.ContainsFunc(sum, isHelper) })
+	return slices.DeleteFunc(slices.Clone(t.sums), func(sum []Source) bool {
+		return !slices.ContainsFunc(sum, isHelper)
+	})
 }
 
 // getSpec returns the spec of sum. A helper without a key has incarnation 0.

@@ -89,6 +89,10 @@ type Task struct {
 	Sources []Source
 	// Digests is nil if no item of the stripe survives.
 	Digests *sharing.StripeDigests
+
+	// sums holds the helpers of each sum, and hasCommonHelper is true if one is in all. Both follow from Sources.
+	sums            [][]Source
+	hasCommonHelper bool
 }
 
 // Code implements [codec.Message].
@@ -98,27 +102,23 @@ func (t *Task) Code(c *codec.Codec) {
 	codec.Index(c, &t.Stripe, placement.StripeCount)
 	codec.Index(c, &t.Slots, sharing.AllSlots+1)
 	codec.List(c, &t.Sources, (*Source).Code)
-	c.Require(len(t.Sources) <= maxSourceCount && len(selectBasis(t.Sources)) == placement.ShareThreshold)
+	// A failed decoding leaves its invalid index in Sources.
+	isInvalid := func(s Source) bool { return s.Stripe >= placement.StripeCount || s.Slot >= placement.SlotsPerStripe }
+	if t.sums == nil && len(t.Sources) <= maxSourceCount && !slices.ContainsFunc(t.Sources, isInvalid) {
+		t.setSources(t.Sources)
+	}
+	c.Require(t.sums != nil && len(t.sums[0]) == placement.ShareThreshold)
 	codec.Optional(c, &t.Digests, codeDigests)
 }
 
-// isVerifiable reports whether a target can detect a wrong term.
-func (t *Task) isVerifiable() bool {
-	if t.Digests != nil {
-		return true
-	}
-	_, common := selectSums(t.Sources)
-	return len(common) == 0
+// setSources also selects the sums, which each participant needs once for each of its peers.
+func (t *Task) setSources(sources []Source) {
+	sums, common := selectSums(sources)
+	t.Sources, t.sums, t.hasCommonHelper = sources, sums, len(common) > 0
 }
 
-// listSums returns the helpers of each sum.
-func (t *Task) listSums() [][]Source {
-	if len(t.Sources) == placement.ShareThreshold {
-		return [][]Source{t.Sources}
-	}
-	sums, _ := selectSums(t.Sources)
-	return sums
-}
+// isVerifiable reports whether a target can detect a wrong term.
+func (t *Task) isVerifiable() bool { return t.Digests != nil || !t.hasCommonHelper }
 
 // selectSums returns bases of sources, each of which avoids the helpers of all earlier ones as far as it can, and
 // the helpers that every basis needs. If there is none, sums that agree are right despite any one wrong helper.
@@ -129,7 +129,7 @@ func (t *Task) listSums() [][]Source {
 func selectSums(sources []Source) (sums [][]Source, common []Source) {
 	common = selectBasis(sources)
 	sums = [][]Source{common}
-	for len(common) > 0 {
+	for len(common) > 0 && len(sources) > placement.ShareThreshold {
 		sum := selectBasis(append(selectByHelper(sources, common, false), common...))
 		remaining := selectByHelper(common, sum, true)
 		if len(remaining) == len(common) {

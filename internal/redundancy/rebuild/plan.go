@@ -375,7 +375,7 @@ func (p planner) planTask(stripe uint8, view *stripeView) (*plannedTask, Reason)
 	}
 	switch {
 	case task.Slots != 0:
-		if task.Digests == nil && len(selectShares(p.listCandidates(task))) <= placement.ShareThreshold {
+		if task.Digests == nil && countShares(p.listCandidates(task)) <= placement.ShareThreshold {
 			// The digests of a handoff group also verify a sum whose helpers have no substitute.
 			task.Digests, task.hasSoleSurvivor = p.getStripe(p.getHolderGroup(stripe)).findDigests(), true
 		}

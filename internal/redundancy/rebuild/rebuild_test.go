@@ -68,7 +68,7 @@ func TestEverySourceIsAbsentFromSomeSum(t *testing.T) {
 		for index := range sourceCount {
 			task.Sources = append(task.Sources, createSource(uint8(index/4), sharing.Slot(index%4)))
 		}
-		sums := task.listSums()
+		sums, _ := selectSums(task.Sources)
 		for _, source := range task.Sources {
 			if len(sums) != expectedSumCount || !slices.ContainsFunc(sums, func(sum []Source) bool { return len(sum) == 8 && !slices.Contains(sum, source) }) {
 				t.Errorf("%d sources: sums %v, expected %d of which one omits %v", sourceCount, sums, expectedSumCount, source)
@@ -155,8 +155,9 @@ func TestTwoStripesVerifyASumUnlessAHelperHasNoSubstitute(t *testing.T) {
 				isExpected = isExpected && sharing.IsDecodable(2, slots&^(1<<slot))
 			}
 		}
+		task.setSources(task.Sources)
 		require.Equal(t, isExpected, task.isVerifiable(), "slots %07b", slots)
-		sums := task.listSums()
+		sums := task.sums
 		for _, sum := range sums {
 			require.Len(t, selectBasis(sum), placement.ShareThreshold)
 		}
@@ -339,6 +340,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	}
 	f.Add(codec.Encode(&Order{Tasks: []Task{{Sources: sources}}}))
 	f.Add(codec.Encode(&Order{Tasks: []Task{{Sources: make([]Source, 9)}}}))
+	f.Add(codec.Encode(&Order{Tasks: []Task{{Sources: []Source{{Stripe: 9}, {Slot: 9}}}}}))
 	f.Add(codec.Encode(&Inventory{Entries: []Entry{{Item: new(ItemSummary), SpareSlots: new(register.SpareSlots)}}}))
 	f.Add(codec.Encode(&CloseRequest{Digests: []*sharing.StripeDigests{nil, {}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -353,7 +355,7 @@ func FuzzDecodeMessages(f *testing.F) {
 		}
 		if order = new(Order); codec.Decode(data, order) == nil {
 			for _, task := range order.Tasks {
-				if slices.ContainsFunc(task.listSums(), func(sum []Source) bool { return len(sum) != placement.ShareThreshold }) {
+				if slices.ContainsFunc(task.sums, func(sum []Source) bool { return len(sum) != placement.ShareThreshold }) {
 					t.Errorf("a task with %d sources has a sum without 8 helpers", len(task.Sources))
 				}
 			}

@@ -52,10 +52,30 @@ func selectShares(sources []Source) []Source {
 
 // selectBasis returns each of candidates that is independent of the earlier ones: at most 8.
 func selectBasis(candidates []Source) []Source {
+	// Any 8 distinct shares are independent.
+	first := candidates[:min(len(candidates), placement.ShareThreshold)]
+	if countShares(first) == placement.ShareThreshold {
+		return slices.Clone(first)
+	}
 	var basis sharing.Basis
-	return slices.DeleteFunc(slices.Clone(candidates), func(source Source) bool {
-		return !basis.AddItem(int(source.Stripe), source.Slot)
-	})
+	var selected []Source
+	for _, source := range candidates {
+		if len(selected) < placement.ShareThreshold && basis.AddItem(int(source.Stripe), source.Slot) {
+			selected = append(selected, source)
+		}
+	}
+	return selected
+}
+
+// countShares returns the number of distinct shares of sources.
+func countShares(sources []Source) (count int) {
+	var slots [placement.StripeCount]sharing.SlotSet
+	for _, source := range sources {
+		if source.Slot.IsShare() && !slots[source.Stripe].Contains(source.Slot) {
+			slots[source.Stripe], count = slots[source.Stripe].Add(source.Slot), count+1
+		}
+	}
+	return count
 }
 
 func (p planner) addSources(task *plannedTask) (*plannedTask, Reason) {
@@ -78,10 +98,11 @@ func (p planner) addSources(task *plannedTask) (*plannedTask, Reason) {
 		case len(shares) > placement.ShareThreshold:
 			sources = shares
 		}
-		if task.Birth, task.Sources = common.birth, sources; !task.isVerifiable() && !p.allowsUnverified {
+		task.Birth = common.birth
+		if task.setSources(sources); !task.isVerifiable() && !p.allowsUnverified {
 			return nil, ReasonUnverifiable
 		}
-		task.byteCount = task.Slots.Count() * len(task.listSums()) * placement.ShareThreshold * int(common.size)
+		task.byteCount = task.Slots.Count() * len(task.sums) * placement.ShareThreshold * int(common.size)
 		return task, ReasonRebuilding
 	}
 	return nil, ReasonTooFewShares

@@ -86,7 +86,7 @@ func (s *Service) computeSums(ctx context.Context, request *SumRequest) (codec.M
 // returns nil if one is missing.
 func takeTerms(task *Task, replies map[placement.NodeID]*Contributions) (terms [][][]byte) {
 	isComplete := true
-	for _, sum := range task.listSums() {
+	for _, sum := range task.sums {
 		sumTerms := make([][]byte, len(sum))
 		for index, source := range sum {
 			if reply := replies[source.Node]; reply != nil && len(reply.Terms) > 0 {
