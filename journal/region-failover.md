@@ -88,3 +88,5 @@ New simulation seeds found a stale read (301977003). With the sites 0 and 1 susp
 |**Such a range has no pair until its move ends**|One rule for reads, listings and merges. The range refuses writes for the outage, even if the inheritance had finished|
 
 The model has no moves during a suspension, so only the simulation checks this rule.
+
+In one cluster run each, a put to such a range was refused, and succeeded after the region's return or after `rebalance --lost-site`. With the rule, 130 seeds with moves and a failover passed.
