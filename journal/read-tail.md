@@ -6,7 +6,7 @@ In the rack-loss benchmark, the read p99 was 52 to 58 ms, quiet or not. The floo
 
 ## Method
 
-An instrumented build keeps histograms of each stage, and switches variants in a running cluster: 120 nodes on 32 otherwise idle vCPUs (AMD EPYC), 4,800 operations a second, 20,000 or 30,000 secrets, in windows of 2 s. Equal windows of one cluster differ by 1 to 6 ms and 5% of CPU time, so each variant is judged against its neighbours in several clusters.
+An instrumented build keeps histograms of each stage, and switches variants in a running cluster: 120 nodes on 32 otherwise idle vCPUs (AMD EPYC), 4,800 operations a second, 20,000 or 30,000 secrets, in windows of 2 s. Equal windows of one cluster differ by 1 to 6 ms and 5% of CPU time, so each variant is judged against its neighbours in several clusters. Commit 39c6eb70 has the scripts and all variants, as patches in `exp/`.
 
 ## Stages
 
@@ -29,7 +29,7 @@ The remainder is the HTTP hop, which passes the router and waits for a thread at
 |-|-|-|
 |The access log syncs asynchronously, as the store does|Gateway CPU time 0.92 to 0.98; read p99 0 to 3 ms lower|Yes|
 |Timer slack of 2 ms instead of 0.5|CPU time of nodes and gateways 0.92 to 0.99; the mix on 16 cores 18,800/s against 16,700, in one window|Yes, in `deploy/`|
-|Huge pages are not collapsed again in each pass|There were 190 calls a second of 1.3 ms at p50 and 15 at p99, in which a node's only processor waits|Yes|
+|Huge pages are not collapsed again in each pass|There were 190 calls a second of 1.3 ms at p50 and 15 at p99, in which a node's only processor waits. The gain was not measured|Yes|
 |[Syncs by deadline](sync-deadlines.md)|Writes 10 ms faster|Yes|
 |Each gateway has 2 CPUs that no other gateway uses|Read p99 1 to 7 ms lower|Yes. **This is the testbed**|
 |The load generator is also pinned, with 4 processors|A further 1 to 4 ms|No: it is the testbed, and depends on the machine|
@@ -44,9 +44,20 @@ The remainder is the HTTP hop, which passes the router and waits for a thread at
 
 Allocating less for a vote and a receipt took a put from about 400 to 370 KB in its nodes, profiler included; its CPU time was not measured. Doubling the store's list of records saved nothing.
 
+## Together
+
+**The sum shows no gain beyond the noise, and misses 52 ms.** Three alternating rack losses with 50,000 secrets:
+
+|Commit|Read p99, quiet|In repair|Steal time, s|
+|-|-|-|-|
+|b0e609c5, before these changes|56.3, 50.6, 55.6|64.3, 52.9, 61.7|15, 5, 19|
+|2345ad72|50.6, 50.2, 63.2|54.1, 54.4, 63.1|2, 3, 57|
+
+The later commit also has other work, and retains 3 versions, which [costs 7% of CPU time](retained-versions.md). It repairs a quarter more items. In the runs with little steal time, a quiet p99 is 50 to 51 ms and the repair adds 2 to 4. I traced only quiet windows, so that part is unexplained. The run at c3b60fa8 with 100,000 secrets had 58.3, 54.0 and 51.9 ms, and 3cb27eb had 293 to 342.
+
 ## What remains
 
-CPU-µs for an operation, from `perf record` with the first and fourth change. "Sockets" are `sendto` and `recvfrom`. "Wake-ups" are `epoll_pwait`, task switches, interrupts and the Go scheduler with its monitor thread.
+CPU-µs for an operation, from `perf record` with the asynchronous access log and the syncs by deadline. "Sockets" are `sendto` and `recvfrom`. "Wake-ups" are `epoll_pwait`, task switches, interrupts and the Go scheduler with its monitor thread.
 
 |Load|Total|Nodes|Gateways|Router|Kernel workers|Generator|
 |-|-|-|-|-|-|-|
