@@ -80,3 +80,5 @@ These found nothing:
 - All 10 nodes of the former group of an unmoved stripe were replaced, 3 at a time. Its 3 versions kept 7 items, and the next run moved them.
 - `rebalance --lost-site` finished beside 4 lost old versions.
 - Both shards of a rewrite of 1,500 secrets were killed 3 times under writes. No value remained under the old key. No kill followed the end of a page of user paths, so only unit tests cover a resumed cursor.
+- Of 10 refresh passes during or just after a rebalance, 9 were complete and left no version due. The other reported a failed scan, because the map changed throughout its 3 s of retries.
+- A target group with 5 nodes out of space stalled its batch, and named a full node. Nine nodes of the former group were then replaced. With space and a rebuild worker, the next run ended whole. The in-memory disk has no reserve, so only unit tests cover a postponement for full disks.
