@@ -90,3 +90,11 @@ New simulation seeds found a stale read (301977003). With the sites 0 and 1 susp
 The model has no moves during a suspension, so only the simulation checks this rule.
 
 In one cluster run each, a put to such a range was refused, and succeeded after the region's return or after `rebalance --lost-site`. With the rule, 130 seeds with moves and a failover passed.
+
+## Further seeds
+
+Seed 600006 found [a missing backoff](bugs/lost-handoff-stripe-repeats-ballots.md) in repair. Of 220 further seeds, one fails at 290b7a66, and is **not fixed**:
+
+    go test ./internal/tests/sim -run 'TestSeeds$' -seeds 640021 -events
+
+17 s after the last suspension has closed, a put records two spares in one group. A refresh that starts at its acknowledgement is refused: "group 4 has 5 of the 7 items of stripe 0". The next read succeeds, and repair fills both homes 70 ms after the refusal. By reading, `isSpareConfirmed` may have run before the group knew the spares. That is not verified, and it is unknown why the put used spares after the faults had ended.
