@@ -97,4 +97,8 @@ Seed 600006 found [a missing backoff](bugs/lost-handoff-stripe-repeats-ballots.m
 
     go test ./internal/tests/sim -run 'TestSeeds$' -seeds 640021 -events
 
-17 s after the last suspension has closed, a put records two spares in one group. A refresh that starts at its acknowledgement is refused: "group 4 has 5 of the 7 items of stripe 0". The next read succeeds, and repair fills both homes 70 ms after the refusal. By reading, `isSpareConfirmed` may have run before the group knew the spares. That is not verified, and it is unknown why the put used spares after the faults had ended.
+17 s after the last suspension has closed, a put records two spares in one group. A refresh that starts at its acknowledgement is refused: "group 4 has 5 of the 7 items of stripe 0". The next read succeeds, and repair fills both homes 70 ms after the refusal. It also fails at e8473f62, and `sim.TestRefreshRightAfterAPutWithSparesIsRefused` expects that.
+
+**Cause.** A `go test -overlay` build printed the replies in `locateItems`. All 7 items were stored: 5 on homes, and the slots 4 and 6 on spares. But only 3 of the 10 members of group 4 had the put's record; the others still reported the previous ballot. A member learns the writer's spares from that record, so the two spares had 3 and 2 witnesses, and `isSpareConfirmed` requires 6. The dealer counts both slots as missing, and refuses without a retry. That rule does not depend on the survival goal, but the refusal was seen only in this seed.
+
+**Not tried:** repeating the request while members report a ballot below the survey's. Fewer witnesses are no fix, because they keep a lying spare from obtaining a second slot. It is still unknown why the put used spares after the faults had ended.
