@@ -33,4 +33,12 @@ During an outage each owner read the record of every queued stripe every 4 s. It
 
 ## Results
 
-Not measured on an idle machine.
+**The target is not shown, and neither is a gain.** `scripts/handoff-benchmark BINARY DIRECTORY 36000 3600 22`, 120 nodes on 32 vCPUs,
+one run each. The host withheld much CPU time, and far more in the second run, whose reads were slow before any return.
+
+|Pace|Steal, CPU-s|Stripes a second; the target is 1,000|Read p99 quiet, during the restart, during the return, ms|
+|-|-|-|-|
+|The former rule, on `3353e12`|82|755|56, 78, 294|
+|`3353e12`|289|338|63, 1,600, 569|
+
+No request failed, and no answer was wrong. The comparison needs three runs each without steal time.
