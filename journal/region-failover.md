@@ -102,3 +102,7 @@ Seed 600006 found [a missing backoff](bugs/lost-handoff-stripe-repeats-ballots.m
 **Cause.** A `go test -overlay` build printed the replies in `locateItems`. All 7 items were stored: 5 on homes, and the slots 4 and 6 on spares. But only 3 of the 10 members of group 4 had the put's record; the others still reported the previous ballot. A member learns the writer's spares from that record, so the two spares had 3 and 2 witnesses, and `isSpareConfirmed` requires 6. The dealer counts both slots as missing, and refuses without a retry. That rule does not depend on the survival goal, but the refusal was seen only in this seed.
 
 **Not tried:** repeating the request while members report a ballot below the survey's. Fewer witnesses are no fix, because they keep a lying spare from obtaining a second slot. It is still unknown why the put used spares after the faults had ended.
+
+After these fixes, the region scenario passed once under each goal, at 60 operations a second on 3 busy cores. Four changes of the goal, each with a partition just after its first promise, gave no stale read. Two workers that each lacked another region alternated their suspensions every 4 s: their own clients had 93 of 290 puts refused, and a client that reached all sites none of 150.
+
+The review missed a stale read in which a stripe moves to a suspended group; a simulation seed found it.
