@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -58,9 +59,17 @@ func TestThrottleTakesTheCapacityThatClientsLeave(t *testing.T) {
 		} {
 			clientLoad.Store(step.clientLoad)
 			time.Sleep(10 * time.Second)
-			synctest.Wait()
-			require.GreaterOrEqual(t, jobLoad.Load(), step.minLoad, "client load %d", step.clientLoad)
-			require.LessOrEqual(t, jobLoad.Load(), step.maxLoad, "client load %d", step.clientLoad)
+			// The slot count oscillates, in a phase that depends on the order of the goroutines.
+			var loads []int64
+			for range 200 {
+				time.Sleep(10 * time.Millisecond)
+				synctest.Wait()
+				loads = append(loads, jobLoad.Load())
+			}
+			slices.Sort(loads)
+			lowerQuartile, upperQuartile := loads[len(loads)/4], loads[len(loads)*3/4]
+			require.GreaterOrEqual(t, lowerQuartile, step.minLoad, "client load %d", step.clientLoad)
+			require.LessOrEqual(t, upperQuartile, step.maxLoad, "client load %d", step.clientLoad)
 		}
 		cancel()
 		<-isFinished
