@@ -4,7 +4,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 |Directory|Content|
 |-|-|
-|[`bugs/`](bugs)|The cause and the fix of each bug. [The known issues](../README.md#known-issues) name the open ones|
+|[`bugs/`](bugs)|The cause and the fix of each bug. [The known issues](../docs/known-issues.md) name the open ones|
 |[`not-shipped/`](not-shipped)|The decisions of 66d0846, which is in the history but was reverted|
 |[`_scripts/`](_scripts/README.md)|Testers' harnesses, and the scripts of open bugs|
 

@@ -1,6 +1,6 @@
 # The ageing run
 
-**Problem.** Every test started from a fresh cluster, so none saw spares run out, logs pile up or the proof end for good. The mechanisms against that each had their own test. Nothing showed that they hold together through months of deaths. [Verification](../docs/verification.md#ageing) has the method and the figures of the passing run.
+**Problem.** Every test started from a fresh cluster, so none saw spares run out, logs pile up or the proof end for good. The mechanisms against that each had their own test. Nothing showed that they hold together through months of deaths. [Verification](../docs/reference/verification.md#ageing) has the method and the figures of the passing run.
 
 ## Pace
 

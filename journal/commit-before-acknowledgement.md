@@ -17,7 +17,7 @@
 - *Value-preserving accepts.* The acceptor compares its accepted and committed states, so no proposer's declaration is trusted. A delete and an undelete also end at the same value, so it counts the applied commands between them.
 - *A strict quorum for the accept.* Promises no longer inform a reader, so they no longer count toward one.
 
-**A mistake.** The first version let a node's vote query count a retracted vote and commit it. Reading `docs/repair.md` showed that, and so did seed 510034 under the new check of read floors. A vote query now takes the vote as a reader does (`replica.TestVoteIsEitherReportedOrRetracted`).
+**A mistake.** The first version let a node's vote query count a retracted vote and commit it. Reading `docs/reference/repair.md` showed that, and so did seed 510034 under the new check of read floors. A vote query now takes the vote as a reader does (`replica.TestVoteIsEitherReportedOrRetracted`).
 
 **Rejected.** After a timeout, a reader could believe one report of a commit if a read quorum has the accept. That helps 8 survivors of which only one received the commit, but lets one liar make a read return a value that a later read reverts.
 
@@ -27,4 +27,4 @@
 - A read that finds an accept without a commit waits for the commit. If the writer has died, it takes votes after two polls: about 0.4 s in virtual time with round trips of 12 to 78 ms, where it took 60 ms.
 - Without a write quorum, a dead writer's accept blocks its path. A write-back to two groups answered that read before.
 - With one site silent and 3 late homes in another, a write waits 1 s for a strict quorum.
-- The write floor that `bench` and `docs/placement.md` report still counts two round trips.
+- The write floor that `bench` and `docs/reference/placement.md` report still counts two round trips.

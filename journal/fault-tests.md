@@ -188,4 +188,4 @@ Of the first run's 421 failures, 412 came in its first 54 s, while builds and ot
 
 `--seed 2 --rate 2000 --interval 7s --duration 30m` ran on 12 namespaced sites before refresh and map changes existed. It had 332 faults in 248 rounds, and 3,600,039 operations, of which 6,396 were refused and 26 indeterminate. The cluster ended healthy and every path was read. The audit read 463 million records in 15 s; the worst rank was 1 for a node, and 4 for a group or site.
 
-`--seed 71 --rate 1000 --duration 22m` ran on 1060c96, with growth, drains, rebuilds and refreshes. [Verification](../docs/verification.md#results) has the results of both.
+`--seed 71 --rate 1000 --duration 22m` ran on 1060c96, with growth, drains, rebuilds and refreshes. [Verification](../docs/reference/verification.md#results) has the results of both.

@@ -1,6 +1,6 @@
 # Region failover
 
-**Problem.** With one of 3 regions out, half of all writes failed (`region-partition-refuses-writes`): those keys have two of their four groups there, and a write needs three. A site that restarted meanwhile blocked a fifth of the reads. [The manual](../docs/failover.md) has the resulting protocol. All code, models and measurements here are by a model.
+**Problem.** With one of 3 regions out, half of all writes failed (`region-partition-refuses-writes`): those keys have two of their four groups there, and a write needs three. A site that restarted meanwhile blocked a fifth of the reads. [The manual](../docs/reference/failover.md) has the resulting protocol. All code, models and measurements here are by a model.
 
 ## Options
 

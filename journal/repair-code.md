@@ -6,7 +6,7 @@ A lost share must come back from 3 neighbours in its site. Shamir 8-of-16 has no
 
 ## Choice
 
-Each stripe of 4 shares gets 3 pieces on 3 further nodes. A piece is `s_a + λ·s_b + (λ+1)·s_c` with λ in GF(2^16). The coefficients sum to zero, so the secret cancels. `docs/sharing-format.md` has the constants. `code_test.go` and `equations_test.go` derive these numbers:
+Each stripe of 4 shares gets 3 pieces on 3 further nodes. A piece is `s_a + λ·s_b + (λ+1)·s_c` with λ in GF(2^16). The coefficients sum to zero, so the secret cancels. `docs/reference/sharing-format.md` has the constants. `code_test.go` and `equations_test.go` derive these numbers:
 
 | Property | Result |
 |-|-|

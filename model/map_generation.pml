@@ -1,6 +1,6 @@
 /*
  * A new generation of the cluster map supersedes every other map, and loses no move that has had an effect.
- * Code: internal/cluster/mapsync/{generation,promise}.go; see docs/map-changes.md.
+ * Code: internal/cluster/mapsync/{generation,promise}.go; see docs/reference/map-changes.md.
  *
  * One key range has the primary groups 0 to 3, and a move gives it group 4 instead of group 0. A group is one
  * node. Two operators each start a generation, at any time, from any published map, with any groups reachable,

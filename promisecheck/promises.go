@@ -7,7 +7,7 @@ type promise struct {
 	check           func(*record, *verdict)
 }
 
-// checkedPromises come from README.md and docs/, chiefly docs/guarantees.md.
+// checkedPromises come from README.md and docs/, chiefly docs/reference/guarantees.md.
 var checkedPromises = []promise{
 	{"linearizable", "a read returns the latest acknowledged version or a concurrent one, or refuses", checkLinearizability},
 	{"values", "a read returns, unmixed, bytes that were written to its path, also during repair", checkValues},
@@ -56,7 +56,7 @@ var unobservedPromises = []string{
 	"every figure of latency, throughput, memory and scale",
 }
 
-// regionPromises come from docs/failover.md, and from checkedPromises.
+// regionPromises come from docs/reference/failover.md, and from checkedPromises.
 var regionPromises = append([]promise{
 	{"region-down", "the other regions read, and under the goal region write from 15 s on", checkRegionAvailability},
 	{"region-minority", "an isolated region stores no put; under the goal region it never answers", checkIsolatedRegion},

@@ -1,5 +1,5 @@
 // Package audit proves from message logs that no node, group or site received
-// enough to determine a secret. docs/audit.md defines the claims.
+// enough to determine a secret. docs/reference/audit.md defines the claims.
 //
 // [Run] has three phases. It reads each chain in order, checks what one chain can
 // show, and writes facts to shard files. It then evaluates all facts with one

@@ -21,7 +21,7 @@ const (
 // ClaimName identifies one statement that the audit tries to prove.
 type ClaimName string
 
-// The claims. docs/audit.md defines them.
+// The claims. docs/reference/audit.md defines them.
 const (
 	ClaimSecrecy         ClaimName = "secrecy"
 	ClaimOneSlotPerNode  ClaimName = "one_slot_per_node"

@@ -8,4 +8,4 @@
 
 The code had two faults that delay repair when deaths and reboots overlap: [each departure restarted the delay of all absent members](restart-loop-postpones-repair.md), and [a delay or hold-off stopped repair onto homes too](planned-restart-holds-off-unexplained-loss.md). Both are fixed. Nothing shows that either caused these failures.
 
-**Attempts to reproduce.** At e105007, after those fixes, a run shared the machine with promise checks and tests, and ended with 13 stripes beyond local repair ([figures](../../docs/verification.md#ageing)). Up to 2,564 stripes had no spare, and 238 of 300 deaths were repaired before their replacement. Its cause was not traced. There is no test, because no deterministic trigger is known. A next run should record each group's epochs and backlog, to tell a starved repair from a waiting one.
+**Attempts to reproduce.** At e105007, after those fixes, a run shared the machine with promise checks and tests, and ended with 13 stripes beyond local repair ([figures](../../docs/reference/verification.md#ageing)). Up to 2,564 stripes had no spare, and 238 of 300 deaths were repaired before their replacement. Its cause was not traced. There is no test, because no deterministic trigger is known. A next run should record each group's epochs and backlog, to tell a starved repair from a waiting one.

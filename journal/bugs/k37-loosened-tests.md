@@ -16,7 +16,7 @@
 |ceb12e2, settled margins|As strict for its claim: the counts must be equal, and a used spare stays used. The one failure behind it is unexplained|
 |48da42d, rewritten secrets|The earlier test was right. The bug is open, with `register.TestHandoffReturnsAfterItsWriterUsedAllSpares`; the rewrite covers only that trigger|
 |15be675, `createSecrets` rewrites|A fixture's precondition: a write may use a spare, and the tests need known homes. Spares for late homes are an open bug, with `register.TestLateHomesUseEverySpareOfAStripe`|
-|`lose` not a default of the campaign|Restored. [Verification](../../docs/verification.md#results) has two runs; only the second had the two checks below, and only the first reached `lose`|
+|`lose` not a default of the campaign|Restored. [Verification](../../docs/reference/verification.md#results) has two runs; only the second had the two checks below, and only the first reached `lose`|
 |Expiry in the history checker|[Fixed](k39-checker-allows-early-expiry.md) earlier, except for the simulation's short retentions|
 |Any number of failed refreshes|Narrowed: not all may fail under load, and none of 100 in the healthy cluster. Under faults there is no bound, because a refresh needs all 28 items. `campaign.TestRunReportsFailingRefreshes`|
 |`repeatCommand` retries every error|Narrowed: an error without a fault or an interruption fails the campaign. Any error beside a fault is still retried. `campaign.TestCommandIsRepeatedOnlyAfterAFaultOrAnInterruption`|

@@ -2,7 +2,7 @@
 
 **Not shipped.** The code of this entry exists only in commit 66d0846, which squashes the commits named below.
 
-With [compact items](../../docs/sharing-format.md#formats), a full node should have 1.5 GB of live bytes, serve 5 s after a start, and peak at 400 MiB. It had 4.1 GB, 10–12 s and 536 MiB. "Before" is `669c360` with items of the compact size, so that no figure here includes their gain. The machine had load averages of 40 to 140 on 32 cores.
+With [compact items](../../docs/reference/sharing-format.md#formats), a full node should have 1.5 GB of live bytes, serve 5 s after a start, and peak at 400 MiB. It had 4.1 GB, 10–12 s and 536 MiB. "Before" is `669c360` with items of the compact size, so that no figure here includes their gain. The machine had load averages of 40 to 140 on 32 cores.
 
 ## Bytes
 

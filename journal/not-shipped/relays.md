@@ -21,7 +21,7 @@ The client sends one bundle for each group to a member, the relay, which forward
 |37360ff|Stage 1: commit notices|
 |a7ec49e|Stage 2: accepts|
 |5b202c0|Stage 3: items|
-|b355b33|Those with their tests, their section of `docs/transport.md` and `scripts/relay-table`|
+|b355b33|Those with their tests, their section of `docs/reference/transport.md` and `scripts/relay-table`|
 |aebc743|Variant: all clients use the same relay|
 
 - Each part is sealed with AES-GCM, under a key from the TLS exporter of the client's own connection to its recipient. The nonce holds direction, type and

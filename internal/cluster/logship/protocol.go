@@ -1,5 +1,5 @@
 // Package logship copies message logs to collectors while they are written, and deletes
-// the local segments that the collectors have. docs/message-log.md describes the protocol.
+// the local segments that the collectors have. docs/reference/message-log.md describes the protocol.
 package logship
 
 import (

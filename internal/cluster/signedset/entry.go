@@ -4,7 +4,7 @@
 // Copies merge in any order, because each key keeps its highest entry. A write reaches 7 members of one
 // group in more than half of the sites, and a read 5 members in at least half, so each read includes an
 // honest node of each earlier write. A reader transfers only what has changed since its previous read.
-// docs/signed-set.md specifies the protocol, and model/signed_set.pml checks it.
+// docs/reference/signed-set.md specifies the protocol, and model/signed_set.pml checks it.
 package signedset
 
 import (

@@ -5,7 +5,7 @@ const GenerationSize = 1_000_000
 
 // Generation is the part of a map version that names its lineage. One map service orders the versions of a
 // generation, so each derives from the previous one. A later generation supersedes all of them, and derives
-// from each that has had an effect on a key range. docs/map-changes.md has the argument.
+// from each that has had an effect on a key range. docs/reference/map-changes.md has the argument.
 type Generation uint64
 
 // GetGeneration returns the generation of a map version. A new cluster has generation 0.

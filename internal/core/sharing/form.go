@@ -33,7 +33,7 @@ type MaskSum [8]byte
 // Form describes a payload as Coefficient times the sender's item, plus one mask for each of
 // Partners. It contains no secret.
 type Form struct {
-	// Coefficient is an element of the field of docs/sharing-format.md.
+	// Coefficient is an element of the field of docs/reference/sharing-format.md.
 	Coefficient uint16
 	// Partners holds the only other helper that knows each mask.
 	Partners HelperIndexSet

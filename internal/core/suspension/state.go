@@ -5,7 +5,7 @@
 // installed once 8 members of each group hold it at one instant, except in a tolerable set of sites. Any 3 sites
 // of 2 regions are no such set, so they include one that holds each installed state.
 //
-// docs/failover.md specifies the protocol, and model/suspension*.pml check it.
+// docs/reference/failover.md specifies the protocol, and model/suspension*.pml check it.
 package suspension
 
 import (

@@ -13,7 +13,7 @@ import (
 // must hold every vote that counted before. It merges a write quorum of the previous
 // primary groups, from donors that have installed the new map. That quorum intersects
 // every quorum of the previous range version, which therefore can neither hide a vote
-// from the member nor form again. docs/map-changes.md has the argument.
+// from the member nor form again. docs/reference/map-changes.md has the argument.
 
 // getSettledVersion returns the highest version up to which every move has finished.
 func getSettledVersion(clusterMap *placement.Map) uint64 {

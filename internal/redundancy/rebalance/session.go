@@ -3,7 +3,7 @@
 // A [Session] publishes versions of the map. [Run] moves key ranges in batches: it
 // publishes their new primary groups, waits until those have inherited the votes, and
 // starts the move of each secret. All its state is in the map and the registers, so
-// another run resumes an interrupted one. docs/map-changes.md describes the protocol.
+// another run resumes an interrupted one. docs/reference/map-changes.md describes the protocol.
 package rebalance
 
 import (

@@ -4,7 +4,7 @@
 // [Run] is the operator's side: it finds such stripes by a scan, and signs an [Order] for
 // each batch. [RunWorker] does the same in a gateway, for the stripes that nodes report.
 // Both handle metadata and digests only. [Service] is a node's side.
-// docs/rebuild.md describes the protocol and what it verifies.
+// docs/reference/rebuild.md describes the protocol and what it verifies.
 package rebuild
 
 import (

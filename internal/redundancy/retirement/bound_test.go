@@ -58,7 +58,7 @@ func computeBacklogExposure(delay, urgentWindow time.Duration) float64 {
 	return deathProbability * computeExposureProbability(DueHolderCount+1, urgentWindow)
 }
 
-// The expected values are the figures of docs/threat-model.md.
+// The expected values are the figures of docs/reference/threat-model.md.
 func TestExposureBoundsOfTheThreatModel(t *testing.T) {
 	const refreshesPerYear = 209 * 365 * 86400
 	const erasureTime = 10*time.Second + store.DefaultErasureDelay // The node first retires the item.

@@ -15,7 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/store/storetest"
 )
 
-// Sizes from docs/storage.md.
+// Sizes from docs/reference/storage.md.
 const (
 	headerSize     = 37
 	recordOverhead = 53

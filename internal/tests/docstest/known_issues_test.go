@@ -11,11 +11,11 @@ import (
 var functionPattern = regexp.MustCompile(`(?ms)^func (\w+)\([^\n]*\{$.*?^}$`)
 
 func TestKnownIssuesNameEveryExpectedFailure(t *testing.T) {
-	_, knownIssues, _ := strings.Cut(ReadManual(t)["README.md"], "\n## Known issues\n")
+	knownIssues := ReadManual(t)["docs/known-issues.md"]
 	for file, source := range ReadFiles(t, "_test.go", "internal") {
 		for _, match := range functionPattern.FindAllStringSubmatch(source, -1) {
 			if strings.Contains(match[0], "\tknownbugtest.ExpectSymptom(") {
-				assert.True(t, strings.Contains(knownIssues, match[1]+"`"), "README.md omits %s of %s", match[1], file)
+				assert.True(t, strings.Contains(knownIssues, match[1]+"`"), "docs/known-issues.md omits %s of %s", match[1], file)
 			}
 		}
 	}

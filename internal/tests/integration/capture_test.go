@@ -143,7 +143,7 @@ func (m *capturedMessage) listPayloads(t *testing.T) [][]byte {
 	}
 }
 
-// multiplyItem multiplies item by an element of GF(2^16), as docs/sharing-format.md
+// multiplyItem multiplies item by an element of GF(2^16), as docs/reference/sharing-format.md
 // defines it, without the product's arithmetic.
 func multiplyItem(coefficient uint16, item []byte) []byte {
 	multiplyBytes := func(a, b byte) (product byte) {

@@ -11,13 +11,14 @@ type Reporter interface {
 }
 
 // ExpectSymptom fails the test unless hasSymptom is true. hasSymptom must hold only for the
-// wrong behaviour of the bug bugName, which format and arguments describe. The known issues of
-// README.md must name the calling test.
+// wrong behaviour of the bug bugName, which format and arguments describe.
+// docs/known-issues.md must name the calling test.
 func ExpectSymptom(t Reporter, bugName string, hasSymptom bool, format string, arguments ...any) {
 	t.Helper()
 	description := fmt.Sprintf(format, arguments...)
 	if !hasSymptom {
-		t.Errorf("open bug %s did not show (%s); if it is fixed, assert the correct behaviour and remove it from README.md", bugName, description)
+		t.Errorf("open bug %s did not show (%s); if it is fixed, assert the correct behaviour "+
+			"and remove it from docs/known-issues.md", bugName, description)
 		return
 	}
 	t.Logf("expected failure of open bug %s: %s", bugName, description)

@@ -1,4 +1,4 @@
-// Package layouttest checks the imports against the source layout in docs/architecture.md.
+// Package layouttest checks the imports against the source layout in docs/reference/architecture.md.
 package layouttest
 
 import (
@@ -32,7 +32,7 @@ var (
 
 // readLayout returns the package directories of the table in reading order.
 func readLayout(t *testing.T) (layout []string) {
-	document, err := os.ReadFile(filepath.Join(moduleRoot, "docs/architecture.md"))
+	document, err := os.ReadFile(filepath.Join(moduleRoot, "docs/reference/architecture.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,7 +96,7 @@ func checkImports(layout []string, imports map[string][]string) (err error) {
 
 func TestImportsFollowTheSourceLayout(t *testing.T) {
 	if err := checkImports(readLayout(t), readImports(t)); err != nil {
-		t.Errorf("the imports differ from the source layout in docs/architecture.md:\n%v", err)
+		t.Errorf("the imports differ from the source layout in docs/reference/architecture.md:\n%v", err)
 	}
 }
 

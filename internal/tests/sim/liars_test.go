@@ -29,7 +29,7 @@ func TestLyingNodes(t *testing.T) {
 }
 
 // A liar keeps an honest replica, and falsifies its messages throughout the run. It never denies
-// a vote, because random partitions exceed the bound for that in docs/threat-model.md; see denial_test.go.
+// a vote, because random partitions exceed the bound for that in docs/reference/threat-model.md; see denial_test.go.
 
 func (w *world) selectLiars() {
 	for group := 0; group < len(w.clusterMap.Groups) && w.hasLiars(); group++ {

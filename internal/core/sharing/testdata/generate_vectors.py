@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Print vectors.json from docs/sharing-format.md, independently of the Go code.
+"""Print vectors.json from docs/reference/sharing-format.md, independently of the Go code.
 
 Requires the openssl command for AES-256.
 """

@@ -1,6 +1,6 @@
 # A handoff puts 3 stripes into one region
 
-**Class:** lost data. **Promises:** S3, B9; docs/threat-model.md:50: a region's loss cannot destroy a secret.
+**Class:** lost data. **Promises:** S3, B9; docs/reference/threat-model.md:50: a region's loss cannot destroy a secret.
 
 **Trigger:** regions of 3, 2 and 2 sites. Puts succeed while an eastern site is paused (`FAULT=slow`: only slow). The western region is lost before the stripes return.
 

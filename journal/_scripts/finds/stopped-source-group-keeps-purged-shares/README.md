@@ -1,6 +1,6 @@
 # A source group that is down during a move keeps the shares of purged secrets
 
-**Class:** security, does not heal (model-labelled). **Promises:** D4, D9; docs/threat-model.md#erasure: "A node that is down or cut off does both after it returns".
+**Class:** security, does not heal (model-labelled). **Promises:** D4, D9; docs/reference/threat-model.md#erasure: "A node that is down or cut off does both after it returns".
 
 **Trigger:** interrupt `rebalance` in its last batch, and kill a source group. Overwrite its unmoved secrets, run `rebalance` (exit 0), restart the group, and purge every secret. No disk is restored. All unmoved secrets must be overwritten, so this needs small or hot key ranges.
 

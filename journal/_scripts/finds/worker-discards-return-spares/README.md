@@ -1,6 +1,6 @@
 # A handoff never returns to a spare for a home that refuses it
 
-**Class:** ineffective fix (a98e77f), false documentation. **Promises:** docs/repair.md:87 and CHANGELOG.md:45, which extend R12.
+**Class:** ineffective fix (a98e77f), false documentation. **Promises:** docs/reference/repair.md:87 and CHANGELOG.md:45, which extend R12.
 
 **Trigger:** site 0 returns from an outage, and one member has a full disk.
 

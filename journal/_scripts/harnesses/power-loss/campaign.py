@@ -124,7 +124,7 @@ def apply_partition():
 
 
 def apply_onesite(count=1):
-    """Holds one steady outage, for which docs/guarantees.md promises availability."""
+    """Holds one steady outage, for which docs/reference/guarantees.md promises availability."""
     fault, recovery = [("kill", "restart"), ("pause", "resume"), ("partition", None)][sum(fault_counts.values()) % 3]
     targets = [f"site:{site}" for site in random.sample([0, 2, 3], count)]
     for target in targets:
