@@ -127,6 +127,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Faults of the process and its host](process-faults.md)
 - [Emulating slow machines](slow-faults.md)
 - [The ageing run](ageing.md)
+- [Long verification runs](verification-runs.md)
 - [Independent check of the promises](promise-check.md)
 - [Making CI independent of the machine's load](test-isolation.md)
 - [Site emulation](site-emulation.md)

@@ -60,3 +60,50 @@ With the key comparison before an erasure removed, `TestWriterCannotEraseTheItem
 |A node pulled revocations 2 s after its start|It caught up sooner and served shares to a revoked key, one more with each restart|It pulls from each donor of its catch-up|
 |`recover` without a writer key ring|It returned a forged value with exit code 0|It needs the ring or `--allow-unverified`. Finding the ring in a `--key` directory was rejected, because a node can supply that directory|
 |The access log kept 4 GiB|Any token could displace the records of its earlier requests, in about 4 hours at 1,000 reads a second|Nothing is deleted without a configured limit. A full disk refuses requests|
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### Clients and operators
+
+| Message | A node requires |
+|-|-|
+| Read | Read, on a path that hashes to the requested key. The denial does not show whether the path exists. A share is returned only for its own key. |
+| Scan or probe of a listing | Read, on the prefix or on each path |
+| Store | Write |
+| Prepare, withdraw | Write or delete |
+| Accept, commit | Write for a state with a secret, and delete for one without. Either suffices for the value that the node already has, or for an accept that includes an uncommitted proposal of its value that passes as a write-back. |
+| Submit to a delegate, signed | Write for a put, delete for a delete, and any right for the empty command that resolves abandoned ballots |
+| Write-back | Any right, and the signature of a client that could send that accept itself, and is neither expired nor revoked |
+| Poll for tasks | Nothing. A node gives out a task only to a client with write and delete on its path |
+
+### Nodes
+
+| Message | A node accepts it from |
+|-|-|
+| Read, listing, submit, status, forced recovery | No node |
+| Prepare, accept, commit, withdraw | No node. The receiver reports the sender in `status` |
+| Epochs, group recovery, repair, log checkpoints | Members of its own group |
+| Repair contribution | The one member that may hold the slot, under the current epoch's key |
+| Rebuild contribution | The target that an operator's signed order names |
+| Store | The slot's home or a spare in a possible handoff group, without a ballot, and only at the slot's home or recorded spare in the primary group. Another member must confirm the digests of a spare's item |
+| Pull of revoked keys | Every node, also of a removed group. Only an operator delivers a revocation. |
+| Catch-up, which transfers paths and versions | Its own group, and the primary groups of each requested key range |
+
+A stolen node certificate reads no share and proposes nothing. The threat model has what it can do.
+
+### Limits at a node
+
+| Resource | Limit | At the limit |
+|-|-|-|
+| Path in a change | 512 bytes, in the form that clients accept | The request fails |
+| Item | That of a 64 KiB secret | The request fails |
+| Decisions in a state | 2,048 | The request fails |
+| Timestamp | 100 years ahead of the node's clock | The request fails |
+| Ranges or buckets in a catch-up request | 1,024 or 2,048 | The request fails |
+| Repair, catch-up and rebuild requests in progress | 1,024, for 20 s each | The request fails |
+| Votes that wait for an epoch | 4,096, for 0.5 s | The vote is refused |
+| Tasks for workers | 8,192, for 10 s each; 1,024 workers. A worker queues 512 commands for a path, and 4,096 paths | Unavailable |
+
+The transport limits frames, queues and connections.

@@ -67,3 +67,39 @@ Incarnation floors rise at the promise, not at installation. If only one member 
 "No repair commits after a later epoch became active" is too strong as written: reconfirmation replies can be in flight while the later epoch installs. `model/epoch.pml` checks that no repair commits if the later epoch was active before reconfirmation began. After disk loss, numbers no longer order epochs, so the model orders them by when all members had promised. It verifies 1.9 million states with 4 members and 1 restart, and 1.4 million with 3 members and 3 restarts. `VOLATILE_PROMISE` shows that the promise's fsync is needed even though proposals name lives.
 
 600 seeds of `TestRandomFaults` pass.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### Guarantees
+
+- A member installs an epoch only after every listed member has durably promised it and confirmed the same key. The list names each member's **life**, a random ID of one process start, so every restart forces a new epoch.
+- A member stops using its epoch before it sends a promise for a later epoch. While it keeps its disk, its epoch numbers only increase.
+- A repair's 4 participants intersect the 7 members of any later active epoch. A repair that starts to reconfirm its epoch after a later one became active cannot commit.
+- A member ignores an incarnation once it has promised an active epoch with a higher one at that index, which it has heard itself. Other members learn this from two members of their next epoch.
+- Clocks affect only timing. An epoch number is `max(highest promised + 1, wall clock in ms)`, with a random 64-bit nonce. A member ignores a number over 2^62 above its clock, so a higher one always becomes valid.
+
+A lying member, such as one that keeps sending wrong confirmations, prevents new epochs until it is stopped; it cannot make members install different keys.
+
+### Failure detection
+
+Heartbeats are unsigned and rely on mutual TLS. The connected members form a ring, and every partition cuts some link of it. A member therefore sends frequent heartbeats only to its successor in the ring, and to the members outside its epoch. An overdue heartbeat starts probes of all members.
+
+| Timer | Value |
+|-|-|
+| Heartbeat to the successor and to non-members | 150 ms |
+| Heartbeat to other members | 3 s |
+| Heartbeat is overdue | interval + 150 to 300 ms + *delay* |
+| Probe timeout | 400 ms + 3 × *delay* |
+| Probe timeout after a connection reset | 40 ms + 3 × *delay* |
+| Wait before proposing 7 to 9 members while others may join | 200 ms |
+| Wait before proposing fewer than 7 members | 500 ms |
+| A pending save counts as a stalled disk | max(1 s, 3 × *save*) + 3 × *delay* |
+| Exclusion from the third failure, each within 20 s of the last exclusion | 0.5 s, doubling to 16 s |
+
+*delay* is a decaying peak, at most 2 s, of the two members' timer lateness and of the peer's heartbeat lateness. Time in which the process was not scheduled does not count toward a timeout. Overload therefore slows detection instead of changing the epoch.
+
+Each member reports a decaying peak, at most 10 s, of the durations of its completed saves, or the age of its pending save if that is higher. *save* is the seventh lowest among the reachable members: the slowest disk that an active epoch needs. Up to 3 slow disks are therefore excluded, and with more, a new epoch takes longer.
+
+A component is a set of members that all hear each other. The largest such set wins, and the other members choose among themselves. If one link fails in one or both directions, its higher-numbered end is excluded. Flapping members and members with a stalled disk are excluded only if 7 members remain.

@@ -32,3 +32,20 @@ With 60 groups in one process and 4M paths: 216 calls per page of 10,000 and 123
 ## Effect on reads
 
 Three alternating runs at 500 operations/s on 50 nodes with 200,000 paths, without and with two recursive listings in a loop: read p99 5.5 / 12.4, 11.5 / 12.4 and 6.7 / 6.8 ms. The other work on the machine varies by as much.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### Protocol
+
+1. **Scan** (message type 64). The client asks 4 members in each of 2 groups for the next entries. Two of those in one group have accepted each acknowledged write, so the union of the replies contains every path. A reply names its map version and the key ranges for which it counts. A node that fails, or is silent for 300 ms plus 4 round trips, is replaced by another. One whose reply left the page incomplete is asked last in the next scan.
+2. A path that a whole quorum reports as committed is listed.
+3. **Probe** (type 65). For any other path, the client asks a quorum for the highest committed and the highest accepted ballot. If two members of a group report that commit, and no ballot at or above it disagrees on the secret, that decides it.
+4. Otherwise the client reads the path.
+
+`Client.ScanPaths` stops after step 1, for `export --skip-unreadable` and the rotation of the writer key, which read each path anyway. It can include soft-deleted paths, and for `rollback` also erased ones. If a key range has no quorum, it asks all remaining members, waits up to 4 s, and reports the range as missing.
+
+A node represents a subdirectory by its first path, and skips the rest. If that path proves deleted, the client lists the subdirectory for another.
+
+A node serves one listing request at a time, on its background connection, visits at most 16,384 entries for it, and then pauses for as long as the request took. Listings thus use at most half a core.

@@ -212,3 +212,28 @@ more round trip. A restarted node's new connections evict its old ones. **The pa
 home that is 300 ms late also misses a write, and then two liars and late replies suffice. That is a
 wrong answer without a partition, which this review does not count as allowed. Quorums that meet in two
 members of a group would end it, at the price of more calls in each read.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### Bounds on the time and load that a liar costs
+
+|A liar can|Bound|
+|-|-|
+|Stall `rebalance`, a rebuild (also an automatic one) or `refresh`, or make `status` report false counts|Until it is stopped. A scan gives up on a node after 4,096 pages, plus 256 for each key range that it has passed. `rebalance` and `refresh` also do once it has taken 30 s more than 4 times as long as 7 members of its group; in `rebuild` each page can take a timeout. A rebuild without digests misses errors that liars in two sites coordinate|
+|Cost time|A vote timeout in each round of a write, 1 s in a read that has no strict quorum without it, 2.4 s as a relay (or 24 round trips, if that is more; 2 s more for each relay while a write quorum needs late members), and as a donor 60 s plus 1 ms for each record. It can move the ballots of a key 7 days ahead, which sends its writes to a delegate|
+|Add load|128 maintenance ballots and 1,024 relayed commands at a time on each gateway. Each ballot can create a record. It can occupy 8 connections and 128 background requests (32 MiB) of any node; the liars of other groups together get half of a node's 1,024, so its group and its clients keep the rest. It can make each reader of the signed set hold 128 MiB of entries that are never believed. Rates are not limited: it can add to a node's message log until the disk refuses writes|
+
+### Liars among 8 survivors
+
+A reader that reaches only one site and 4 further share holders must answer, because they may be the last 8 shares. A writer on the other side of that partition sees one site and some nodes down. If the holders that both reach lie, neither side can tell the partition from those crashes.
+
+|If writes continue with one site down and|Then, in any protocol, a read can be stale with|
+|-|-|
+|3 further share holders|1 liar|
+|2, as in sharevault|Liars in 2 groups|
+|1|Liars in 3 groups|
+|None|No number of liars, but every dead node then stops writes during a site outage|
+
+`scattered_liars.pml` searches all partitions for this table, and `register.TestLiarsOfTwoGroupsAmongEightSurvivorsAreIndistinguishableFromCrashes` compares the replies. Such a read reaches no 4 members in each of 2 groups for 1 s, and no two members of a group that have the write's commit. A machine that runs on after its replacement counts as a liar.

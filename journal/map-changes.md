@@ -98,3 +98,104 @@ A client had no revocations and took a map from any 2 nodes, so two liars with a
 |Also poll the groups that the new map adds|Chosen. Known groups keep their known addresses, states and incarnations, so a false map cannot revive their retired certificates|
 
 A node cannot wait for a quorum to have a new map, because some node must be first. It pulls the revocations of a quorum instead, for each version.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### Versions of the map
+
+An operator signs each version, stores it in the map service by compare-and-set, and only then sends it to the nodes. The service orders versions and does nothing else: every process takes a later map from its peers, if an operator signed it, and it keeps the salt and the site of every group. Within a generation, it must revert no removal or move.
+
+A signature is not enough, because the signer's key may have been revoked. A process therefore also polls a quorum: 8 nodes in 2 sites, with 5 members of one group. Two of those 5 have any confirmed revocation. It takes the map if one of these holds:
+
+|Process|Condition|
+|-|-|
+|Node|It has just pulled the revocations of a quorum, and the signer is not revoked|
+|Node|It has just pulled the revocations of 2 members of a group, the signer is not revoked, and a quorum at the new addresses has installed this map|
+|Any|A quorum has installed this map. The groups that the map adds count too, and so do its new addresses unless 2 members of a group at the earlier ones lack it. A map thus outlives the operator who signed it|
+
+Maps spread like this:
+
+|Process|Exchanges maps|Keeps the map in|
+|-|-|-|
+|Node|With 2 nodes every 2 s, and with each donor of its catch-up|Its store, synced before the map takes effect|
+|Client, gateway|With a node every 2 s, at once when a reply has another range version, and with all nodes in turn when a request reaches none|A file beside its revocation file, ending in `.map`|
+
+A process starts with the later of its map file and its saved map. An old file works as long as one of its nodes is still in the cluster. A node whose disk is rolled back or empty regains the map in catch-up, before it votes.
+
+### Generations
+
+One map service orders the versions of one **generation**, so each derives from the previous one. The generation is the version divided by 1,000,000, and is 0 in a new cluster. A new service, or `map recover`, starts a later one. So all maps have one order, and no former service can overtake its successor.
+
+1. The operator selects the latest map of the nodes as the **base**, and a generation above every known one: usually the Unix time.
+2. Each node promises, durably, to install no map of an earlier generation, and reports its map. It is a **supporter** if the base derives from that map.
+3. With enough supporters, the operator publishes the base as the first version of the generation.
+
+|Condition|Consequence|Waiver|
+|-|-|-|
+|The other nodes are no quorum|The base has every acknowledged change|`--without-group`|
+|Each key range has 5 supporters in each of 2 primary groups, and during a move also in 2 of the previous ones|No group has inherited votes under an omitted map, or ever will: the donors include 7 members of 3 groups, and so an honest supporter|`--accept-data-loss`|
+
+Under an omitted move, votes have therefore counted only in the previous groups, which have them all. Its holders adopt the new generation like any later map, and keep their disks.
+
+A node forgets its promise with its disk. The conditions allow for one lying or forgetful supporter in each group.
+
+### Votes
+
+The **range version** is the map version at which the primary groups of a range last changed. Every vote and read reply carries it, and only replies with the requester's range version count toward a quorum. A client that meets a later one fetches the map, and restarts its read or write. If the write has done more than store its items, the client passes it to a delegate instead.
+
+To move a stripe from group A to group B:
+
+1. The operator publishes a map in which group B replaces group A. B abstains, so the other 3 groups are the write quorum.
+2. Up to 4 members of B each merge the records, promises included, of a promise quorum of the *previous* primary groups. Each of these **donors** must have installed the new map first, and must not restart until all have been merged.
+3. The other members of B merge the records of 3 of those, so that no single one is believed. Each votes once its own copy is durable.
+4. When 7 members vote and the secrets have moved, the next map forgets the move.
+
+That quorum intersects every quorum of the previous version. So each vote that counted under it is in B, and no such quorum forms again, even if A never hears of the change.
+
+- The share positions differ from key to key, and the donors must be a promise quorum for every key. With A lost, at most 3 of the other 30 members may therefore be down.
+- A range has one move at a time. Until it ends, a group recovery must meet its conditions for both the previous and the new primary groups.
+- If B loses these votes and the map has already forgotten the move, B runs a group recovery.
+
+#### Two lost groups
+
+A key range with two removed groups has no write quorum, and replaces them in turn.
+
+1. The first target merges 7 members of each survivor. The two survivors intersect every write and promise quorum, so the target has each proposal that a client has seen. It can miss one that only the lost groups had accepted. The key range has 3 voting groups again.
+2. `rebalance` rebuilds that stripe, because the move of the second may need a refresh.
+3. The second move is that of one lost group.
+
+The survivors must not be suspended, or else the lost groups may have been the pair; `rebalance` then requires `--accept-data-loss`. Nothing can fence the lost groups from a client that reaches only them, so they must stay off.
+
+### Items
+
+A register names the group of each stripe, so a reader finds the shares under any map. It also names every other site that was ever sent an item of that stripe. For each secret:
+
+1. A ballot records B as the stripe's primary group and A as its handoff group. It applies only if the locations are those that the operator checked.
+2. A's members copy their items, slot to slot, to the 7 homes in B, as after any handoff. The slot of an unreachable home goes to a spare, which a ballot has recorded first. A holder sends only to the group of its own signed map, and a receiver takes an item only once it has learned step 1.
+3. A second ballot ends the handoff, and A erases its items. A node erases an item of the current write only if a chosen state shows that the stripe has left its site, and the new holder has confirmed the copy.
+
+Each item is copied once, and no node receives a second slot. Writes that begin after the map change go to B directly. Until its copy ends, a read that starts at B takes one more round trip.
+
+After a restore from before the move, A's records still name it as the primary group. Once its map has forgotten the move, A asks a worker for an empty ballot on each such secret, and applies the chosen state as in step 3. The map alone erases nothing.
+
+No site may ever see two stripes of one write, so the first step depends on the target's history:
+
+|The target site has had|First step|
+|-|-|
+|Nothing of this write, or only this stripe in its present primary group|The ballot above|
+|Another stripe, or this one in another group|A refresh first. The site has seen none of the new items|
+|Another stripe, and still holds it|That stripe leaves first|
+|Another stripe, which in turn awaits this one's site or region, directly or through others|After the last batch, or before the rebuild if one of them is lost, the map gives one of them a group in a fifth site, within the region limit. Without such a site, `rebalance` finishes all other work, and fails with the paths of those secrets|
+|Another stripe, which it holds for a lost group|A refresh that omits that stripe. The rebuild restores it. If that would omit a second stripe, or free no site, the batch ends without the secret and that stripe moves first|
+
+A move that would give a region a third stripe waits until another stripe has left that region, unless A is lost.
+
+If A is lost, step 1 names no handoff group, a refresh covers the surviving stripes, and `rebuild` restores the lost one in B. A refresh that needs that stripe follows the rebuild.
+
+A write or refresh that began under an earlier map must not commit unnoticed with the earlier locations. It ends before its ballot if nodes of 2 groups that stored its items had a later range version, or, if it names a group other than the primary ones, any later map. Otherwise it stored its items before the change. Before a rebuild, before it moves a range in which two stripes have moved, and before its last pass, `rebalance` waits until each such write has committed or is fenced, at most about 35 s after the last map change. The wait needs answers from 3 primary groups of each key range, and disregards up to 3 undecided members of each group.
+
+A drained group is removed only when all 10 members report that they have no item. No node answers them afterwards, so they could erase nothing more. No write can still commit there: it would have left its items, and a draining group refuses items of the ranges that it has given up, from writers and from handoff groups alike.
+
+`status` is unhealthy, and counts 4 shares fewer, while any register names a removed group as a holder.

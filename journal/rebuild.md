@@ -67,3 +67,55 @@ Five seeded bugs, applied with `go test -overlay`, each failed a test: two sums 
 The promise check saw `rebuild` exit with 0 and leave one secret with 12 shares. A scan listed only committed values. A write that stored its items before a site was lost can commit up to 35 s after a crash, when a worker resolves it, and its range was by then recorded as whole. `TestRebuildRestoresAWriteThatIsDecidedAfterItsScan` reproduces that symptom; I did not trace the secret of the check itself.
 
 Each listed entry now has the earliest birth among the key's undecided items. If two members of a group report one from before the start of the run, the range is scanned again. Waiting for every undecided write would never end on a hot key, and a fixed wait of 35 s would slow every rebuild. The rule compares the operator's clock with the writer's, so it needs the skew to be less than the time between the loss and the run.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### What is verified
+
+|State of the stripe|Slots rebuilt|Sums per slot|Check|
+|-|-|-|-|
+|2 or more items survive|The fewest that let local repair finish|1|The writer's digest, on which all survivors must agree|
+|1 item survives|All others|1|The survivor's digests. Nothing is stored unless all match|
+|No item, 12 other shares|All 7|3|The sums are equal. Each omits one site, so wrong contributions from any one site are detected|
+|No item, 11, 10 or 9 other shares|All 7|4, 5 or 9|The sums are equal. Each helper is absent from one, so any one wrong helper is detected|
+|No item, at most 8 other shares, and survivors in the handoff group|All 7|1|The digests of those survivors. Nothing is stored unless all match|
+|No item, at most 8 other shares, as after the loss of a region|All 7|3 for two whole stripes|The sums are equal. Repair pieces replace shares, so that each helper is absent from one|
+|The same, and some helper has no substitute|All 7, with `--allow-unverified`|1 or more|None for that helper|
+
+In every case a helper first checks its item against its own writer's digest. A sum uses repair pieces if shares are too few, so a secret that reads refuse can become readable again.
+
+When no item survives, each of the 7 homes hashes its item, and the signer hands the 7 digests back to all of them. Nothing is stored until all 7 have verified their sums. These digests equal the writer's if the sums are right, and local repair and later rebuilds rely on them.
+
+Not detected: helpers in two sites that coordinate their errors, a home that reports a false digest for its own slot (a gateway then renews the secret, once that home is stopped), and a wrong helper that colludes with all survivors of a stripe. A wrong item costs redundancy but never yields a wrong read, because a client verifies the secret's HMAC. Writing a secret again replaces all its items and digests.
+
+### Protocol
+
+The **signer** of an order is the command or a gateway. A pass of the command scans one part of the key space for every 4 groups, at most 16 at once, in pages of at most 4,096 reads, 512 KiB or 1 s. Refresh and rebalance use the same pages. One order covers up to 256 stripes of one group and 16 MiB of contributions.
+
+|Type|Message|From and to|Content|
+|-|-|-|-|
+|190|Losses|Gateway to nodes|Up to 102 random keys beyond local repair, their number, that of the stored items, and whether the scan is complete|
+|56, 57|List (operators only), describe|Signer to nodes|Committed values, stored slots, digests and the slots of spares|
+|59|Open|Signer to participants|Each returns a fresh X25519 key, signed with its certificate and bound to the order ID|
+|60|Authorize|Signer to participants|The signed order: ID, expiry (5 minutes), target group and incarnations, all signed keys, and each stripe's write ID, slots and helpers|
+|61|Sum|Signer to targets|The target collects and verifies its sums, and returns digests|
+|62|Contribute|Target to helpers|Only the order ID. The reply has the masked terms|
+|63|Close|Signer to participants|Targets store their items and sync. All discard the order and its keys|
+|55|End handoff|Signer to a member of a primary group|A stripe that its handoff group has lost and the primary group can serve. The member runs the ballot|
+
+The mask key of two helpers is HKDF-SHA-256 of their X25519 secret, salted with the order ID. An order contains each participant's ephemeral key, so it cannot be replayed after its session closes or the node restarts.
+
+A helper contributes only if all of these hold:
+
+- The cluster's authority certifies the order's signer as an operator or a client with all rights, and the signer of each key as a node. The order has not expired by the helper's clock.
+- The requester's certificate has the order's group and incarnation, and the requester is the home of the slot.
+- The helper's signed cluster map gives the stripe to the target group, or did before an unfinished move. A client that may write the path can commit any locations, so a record alone directs no item.
+- By the helper's own record, the write is a committed version, the target is the stripe's primary group, no site has two stripes, and each helper is in a group of its stripe, as the home of its slot or as a spare.
+
+A helper that lacks its share would learn it together with the target. The signer therefore uses a spare only if 6 other members confirm its slot, and a group that the map does not give the stripe, such as a handoff group, only if 4 members hold items of it. Helpers trust the order on these points and on the target's incarnation, so protect the operator's key: an operator who also controls a target and a spare can obtain the shares of that spare's stripe. A client with all rights can read them anyway.
+
+A target stores an item only in an active epoch, and only while its version is kept. An item whose write is superseded later is erased like any other.
+
+A stripe that a handoff group has lost is rebuilt in its primary group, and waits while that is down. The next pass ends the handoff, which is the only change that a rebuild makes to a register.

@@ -44,3 +44,24 @@ The machine was shared, with a load average near 50 on 32 cores, so rates are lo
 The simulation ran 6,000 seeds with 0 to 2 dealers: 1,804 refreshes committed under faults, 720 were superseded and 16,191 failed, as most faults leave fewer than 28 items. One seed failed a new check, that a refresh succeeds after the faults: a delayed dealer from the fault period had won the race, which is correct. The check now waits for those dealers. The mutations "refresh a superseded write" and "commit a refresh without all items" are caught at seeds 17 and 39.
 
 A 60 s campaign (`--rate 200 --keys 500 --interval 5s --seed 3 --refresh-rate 40`) had 15 faults and 1,445 refreshes, all 500 histories linearizable, and a proved audit.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### Renewal of spares
+
+A spare takes only one slot of a write, so deaths use spares up. The **spare margin** of a stripe is the number of its spares that are in the epoch and unused. By default the gateways refresh each secret with a stripe whose margin is 0, also while a member is dead, unless 3 absent members leave no spare anyway. Sizing has the cost.
+
+|Part|How it works|
+|-|-|
+|Finding|The owner of a key keeps its margin in memory. It reads its keys once in each epoch, after the scan of repair, and then only those that change. An interrupted scan continues where it has stopped, and lists keys as it finds them. It lists none while repair awaits an absent member|
+|Dividing|Every 2 s a gateway sends a heartbeat (type 105) to one member of each group, which answers with the live gateways. A rendezvous hash over them assigns each node. A dead gateway's nodes are taken over in about 8 s. Two gateways that overlap only waste work|
+|Order|A gateway polls its nodes (type 107), at most 50 a second while idle, and takes the lowest margins first. A secret that fails is listed again after 4 s, doubling to 17 minutes|
+|Rate|Each node's backlog takes 10 minutes, whatever its size. The cluster refreshes at least 50 secrets a second, and at least 50 for each node with an item that no spare can take. A gateway refreshes up to 40 for each processor, and a tenth of its rate while its requests queue. A node that lies about its backlog can use that whole rate|
+|An item that no spare can take|The dealer adds the masked terms of 3 or 4 helpers (type 108), and checks the result against their digests. It adds the delta itself, and sends the sum to a vacant spare, which the new write may use. It restores at most 7 items of a secret, learns no other, and needs the right to read it|
+|An item whose repair fails its digest|The owner lists the stripe as one without a spare. If the dealer's sum fails too, it computes another without each helper. It takes one that matches the digest, or else requires all to be equal, which excludes one lying helper|
+|A group of which fewer than 7 members answer|The dealer computes that stripe as masked sums over 4 items of each of two other stripes (type 180), with mask keys from X25519 between the helpers. It computes three sums, one without each other stripe, and requires them to be equal. It adds the deltas and hands the stripe off. The stripe counts as 4 of the 7 items that it may restore|
+|A holder that cannot store|The dealer tries again without it, and restores its item in the same way|
+
+Renewal combines no secret, and is not in the access log. Like a put, it needs a write quorum and four available sites within the region limit. It therefore waits for a secret with two unreachable primary groups, or with one while its key range moves.

@@ -106,3 +106,59 @@ Seed 600006 found [a missing backoff](bugs/lost-handoff-stripe-repeats-ballots.m
 After these fixes, the region scenario passed once under each goal, at 60 operations a second on 3 busy cores. Four changes of the goal, each with a partition just after its first promise, gave no stale read. Two workers that each lacked another region alternated their suspensions every 4 s: their own clients had 93 of 290 puts refused, and a client that reached all sites none of 150.
 
 The review missed a stale read in which a stripe moves to a suspended group; a simulation seed found it.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### Measured
+
+`scripts/region-outage-benchmark BINARY DIRECTORY 30000 4800 region west` runs 120 nodes in 12 delayed sites on one machine. With 32 AMD EPYC cores, three runs of each goal gave:
+
+|Goal|Read p50; p99|Write p50; p99|With one region cut off|
+|-|-|-|-|
+|`site`|26–31 ms; 51–63 ms|196–219 ms; 286–319 ms||
+|`region`|38–42 ms; 55–67 ms|205–223 ms; 319–330 ms|No read failed, and no write after the first 4 s of the load. Healthy 26–28 s after its return|
+
+### Protocol
+
+Gateways **suspend** the failed sites. For a key with two suspended groups, the other two, its **pair**, are the quorum: 8 members of each for a write, and 7 for a promise. A pair intersects every quorum of 3 groups, so no record moves first. A put hands off both stripes, and still stores 28 items in 4 sites. The code is `internal/core/suspension`, `internal/cluster/failover` and `internal/redundancy/catchup/suspension.go`.
+
+#### States
+
+Each node stores the highest **state** that it has received, ordered by **term** and phase. A set of sites is **tolerable** if it is a minority, and has at most two sites or lies in one region. A state is **installed** once 8 members of each group, except in a tolerable set, report it twice without a restart between. Each phase follows the installation of the previous one.
+
+|Term begins|Phase|Votes for a key with two suspended groups count in|
+|-|-|-|
+|Two groups of a key range have lacked 8 members for 3 s|Opening|No quorum|
+||Active|The pair. Its groups merge each other's records|
+|No gateway has needed the suspension for 10 s|Closing|No quorum|
+||Merging|Quorums of 3 groups. Each suspended group merges 8 members of a group that is not, and discards its votes for unfinished proposals|
+||Closed, once 8 members of each have merged|Quorums of 3 groups. A site that is still down stays suspended|
+|The goal, the groups or the regions have changed|Announcing, on all groups. Reads still use the previous goal and regions, because a higher term can open a suspension until then|Quorums of 3 groups|
+||Arming, on all groups; then closed|Quorums of 3 groups|
+
+Writes that meet an opening or closing phase wait for the next. The state holds its own copy of the groups and regions, so processes with different maps agree on the quorums.
+
+A term is a Paxos ballot, and needs no map service. A gateway installs a promise for it, and derives the first state from the highest of that quorum: an opening keeps all sites that are suspended there. That state counts as installed only on nodes without a higher promise. Any gateway can finish the term of another. Nodes take states only from clients with all rights and from operators, or from two members of one group. The timeouts affect no answer.
+
+#### Reads
+
+Each reply reports the sender's term, and whether it is suspended. A read quorum of 4 members in each of 2 groups also needs one of these:
+
+|Evidence, from 4 members of each group|Reason|
+|-|-|
+|A third voting group|3 groups intersect every pair|
+|One of the two is not suspended in its term, and 3 sites of 2 regions report no higher term|Those sites are no tolerable set, so one holds each installed state|
+|Both are the pair of an active suspension|It closes only after 8 members of one of them have left it|
+|Neither is armed|No suspension opens before all groups are|
+
+The rule depends on the replies, not on the client's map. Listings, incremental backups and refreshes apply it too. Tokens have their own quorums.
+
+#### Restarts
+
+A member takes the state from its group, as it takes the records. A group recovery first learns it from caught-up sites that are no tolerable set; or from sites of which 3 are outside each tolerable set; or from all. One of its 2 current groups must not be suspended. If both groups of a pair have lost their disks, or all sites outside a tolerable set have, it waits for an operator. While the suspension is active, 7 members of the partner suffice once they have merged the recovering group: they hold its earlier votes, and no other quorum has existed since.
+
+#### Format
+
+Message type 210 merges and returns a node's promise and state, and type 211 returns its report. A node stores both in row 2 of table 6, in format 1. A map with `survival_goal` has format version 4. Records do not change.

@@ -77,3 +77,39 @@ Not fixed:
 - The hour until erasure exposes an expected 13 to 95 secrets a year at full size, in rare events. The count grows with the fifth power of that time, so the store is the place to lower it. ([Since done](erasure-in-place.md).)
 - No refresh has a write quorum during a region outage. The threat model states both bounds, and that of a fast clock.
 - By reading, a rebound spare hides one holder only if it died while its home was absent or within an hour after that, and was bound again before the refresh.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### What counts
+
+The count of a write is the number of its distinct items that retired disks may hold, over all four stripes. A stripe counts at most 4, which is its rank.
+
+|Case|Counts|Why|
+|-|-|-|
+|A home that was replaced, or has an empty disk|Yes, if the old disk served after the write was dealt|Nothing shows that the old disk was destroyed|
+|A home that is absent from its epoch|After 30 s, or 10 minutes after a drain notice, and until it returns with its disk|A replacement can take hours|
+|A second machine that held the same slot|No|It has the same item|
+|A spare that the writer or dealer used, or a holder in a handoff group|Like a home||
+|A spare that repair bound|Like a home. If no other retired disk has its slot, the write is due at once|Only that group knows the binding, so no node could add up those of all four|
+|A site that the stripe has left, after a handoff or a move|Each retired member of the site, as one item|The register forgets the group and its spares, and a member may have died before its erasure|
+|A drained and removed group, or a lost site|4, as for a whole stripe. The refresh follows the rebuild|Its machines leave with their keys|
+|A group that was added after the write was dealt|No|Its members record during its first moves that their disks have no predecessor. Once half of them have lost that record, the disks count as replaced|
+|A site that is only down or cut off|No|Its disks return|
+
+A write is also due once a single holder has been retired for 7 days, so that every old node key becomes useless.
+
+### Finding the writes
+
+|Part|How it works|
+|-|-|
+|Observing|Each node stores, for each member of its group, the incarnation, the disk and the time of the last retirement. It asks each member for its disk once in each epoch (type 200). A node without that record uses the creation time of the member's disk, which is later, or for a replacement the start of the absence that it has seen|
+|Combining|A gateway asks one member of each group in each round, and all 10 if that report has changed. It takes the medians, and sends this **table** to the nodes that it is assigned. A round takes at least 1 s, at 50 calls a second|
+|Listing|Two members of one primary group keep each key's count in memory; the second lists it 10 s after the first. The next primary group takes over from one that has been unavailable for 30 s. A node scans its keys when it starts, when the map changes and when its group does, and otherwise only the key ranges of a group whose entry has changed. It scans for about a tenth of the time, and also evaluates each key that changes|
+|Confirming|The gateway takes pages of 16 writes (type 201), and refreshes one only if another member of the group also finds it due (type 202)|
+|Order|Most retired holders first. A write that fails, as it does until repair has restored its items, is listed again after 4 s, doubling to 9 minutes. After 10 minutes of failures it follows all others, until its count rises. The stripe of one unavailable group is handed off; a write with two such stripes is not listed|
+|Yielding to repair|A write with at most 3 retired holders is not listed while two members of one of its groups each have 32 items to repair or an unfinished scan, for at most 10 minutes|
+|Rate|All gateways together refresh one secret a second for each node, and at least 50. A backlog that would take over 2 minutes raises that, up to 500 or a higher `--refresh-rate`. Each stays within its `--refresh-rate`, uses all of that for writes with 4 or more retired holders, and takes a tenth while its requests queue|
+
+Reads pay nothing. A commit costs each voter one append to a list, and 2 of the 40 voters an evaluation in the background. Sizing has the cost of the refreshes.

@@ -77,3 +77,31 @@ Found by reading, and left:
 - A cluster that has had neither a gateway with all rights nor `keys sign` or `token create` declares no key, so the first put of each process needs the key range of `sys/tokens`.
 - `status` judges the set by the map's voters and the reachable nodes, not by the stored voters and the nodes that have caught up.
 - Nothing lowers a horizon or a writer key version that an operator's key has set too high.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+Operators sign all kinds. A **maintainer**, which is an operator or a client with `read+write:*`, may deliver entries to nodes, and sign voters, horizons, renewals, kind 8 and the two copies of version 0. So only an operator grants a right. A client with `read+write+delete:*` may sign kind 9.
+
+No signer can block later changes with a high number. A horizon is never lowered, since a token could then outlast its dropped revocation; a new entry takes the first index whose horizon is below its expiry. A horizon from fast clocks thus ends the tokens that expire by then, and no later one. The version of a writer key or role is at most 2³² − 1 plus the Unix time in milliseconds, so it always has a successor.
+
+A read asks the nearest quorum for what has arrived since its previous read, and all voters after a failure or 250 ms. Above 16 KiB, a node sends IDs, and the reader fetches each entry once. A writer of secrets omits kinds 4 to 8, and reads in the background for a minute after each put, so only its first put waits. Each node also pulls from 2 members of its group about every 2 s, and from a voter every 10 s.
+
+### Restarts
+
+A node that starts counts for nothing until it has pulled from 5 caught-up members of its group, or from enough sites. Those must include a site of every write quorum, even if 2 that have not caught up were restored from snapshots. All sites are always enough, and removed ones are not awaited. After `force-recovery`, any read quorum is. A node without records that has found no voters, as in an added site, assumes that every site which has not caught up is empty. A node syncs what it has pulled before it counts.
+
+A write asks its quorum twice, and counts only nodes that have not restarted in between. That quorum has held the entry at one instant, so each later catch-up finds it.
+
+### Changes of the voters
+
+The voters are an entry, so a process with an outdated map cannot miss a write. A gateway with `read+write:*` changes them within seconds of a map change, and so do `rebalance`, before it removes a drained group and at its end, and `keys sign`:
+
+1. It checks that a write quorum of the new voters answers, and writes a proposal. Each operation that meets the proposal starts again, and needs quorums of both the old and the new voters.
+2. It writes all entries to both.
+3. It marks the proposal complete, which retires the old voters.
+
+A node takes voters from a maintainer only once it has their map version and groups, so a later map can always replace them.
+
+Voters that have lost their write quorum to removals are ignored, and those of the map take over with the copies that they have pulled. The bound on revocation then requires that the removed machines are off.

@@ -108,3 +108,52 @@ A segment header is a single point of failure: one flipped bit in a salt loses 3
 The model test compares the store with a map through power loss, torn writes, process kills, failed fsyncs and a full disk, injected at random file system calls while compaction runs. Recovery must equal a prefix of the writes that includes all acknowledged ones. The suite runs 100 seeds of 12 process lifetimes; 1,500 seeds passed once. Goroutine order is not seeded, so a seed does not replay exactly.
 
 Three seeded bugs are in the suite: acknowledge before fsync, no directory sync, and trusting the page cache after a failed fsync. The model also failed on each of four temporary source mutations: drop every tombstone, copy a tombstone over a newer value, remove a segment before the sync, and keep records after a torn one.
+
+## Detailed rules
+
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+
+### Faults
+
+|Fault|Result|
+|-|-|
+|Crash or power loss|Open recovers a prefix of the writes that includes every acknowledged one. The disk must write 512-byte sectors atomically.|
+|Failed fsync, or a write error other than lack of space or descriptors, outside an erasure|The store stops, calls `OnFatal` and acknowledges nothing further. The next Open bypasses the stale page cache.|
+|No free file descriptor|Reads continue. Writes that need a new file, compaction and scrubs wait, and retry every 250 ms. Open fails.|
+|Less than the reserve is available: 256 MiB, or a quarter of a file system below 1 GiB|A node refuses items and reports a full disk. It accepts deletions, and compacts at a garbage limit of 1%. Destroying secrets therefore frees a full cluster, unless other files have used up the reserve.|
+|Full disk|`Put` returns `ErrFull`; reads continue. Queued writes and deletes commit while they fit in the preallocated space (128 to 512 KiB); otherwise their acknowledgements wait. The store retries every 250 ms. Compaction that must copy records waits too.|
+|Corrupt value|`Get` returns `ErrCorrupt`, never an older value. `Scrub` deletes the record and reports its ID. So does `CheckSuspects`, if compaction found it.|
+|Read error|`Get` and Open return `ErrUnreadable`, and no byte is erased. See read errors.|
+|Corrupt header, segment with a summary|Nothing is lost.|
+|Corrupt header, segment without a summary|That one write is lost, so the ID's previous value is visible, even if the write was a delete. Open counts it in `DamagedRecordCount`.|
+|Corrupt or missing summary|Open scans the segment and writes a new summary. `Scrub` schedules the segment for compaction.|
+|Wrong node key, or unknown format version|Open fails (`ErrWrongKey` for the key) and changes no file.|
+|Second process|Open returns `ErrLocked`; the lock is `flock` on the directory.|
+
+A segment lacks a summary only if it was written shortly before a crash. Open does not read the values of the others, so their damage appears at `Get` or `Scrub`. `Scrub` reads through the page cache.
+
+The store cannot detect a rollback of the directory or a missing segment. It treats damage to the last commit before a crash as a torn write, unless it had been idle for 2 s. The node's catch-up from its peers covers these cases.
+
+### Read errors
+
+An I/O error proves nothing about the stored bytes. A range of a file is a **bad sector** only after it has failed at each attempt for 30 s, during which the disk could write a probe file and read it back. A fault of the whole disk therefore erases nothing, however long it lasts, and neither does one on a full disk.
+
+|Unreadable data|At once|In a bad sector|
+|-|-|-|
+|Item|It counts as missing, is neither served nor confirmed, and repair overwrites it. The node reads it again each second|Kept until repair replaces it, for at most 1 hour|
+|Register record or metadata, or bindings at a start|The node stops serving and restarts in its process, at intervals that grow from 0.1 to 3 s|Treated as corrupt; the node catches up|
+|Summary, or a slot of the epoch state|A start is repeated in the same way|Treated as corrupt|
+|Segment without a summary|A start is repeated in the same way|Counts in `DamagedRecordCount`. The file stays unchanged for 1 hour, so a restart in that time reads it again|
+
+Compaction keeps a segment while one of its current records is unreadable. `status` names a serving node that has unreadable records. A home reads and verifies its item before it confirms it to a spare, or reports a repair as done.
+
+### Erasure
+
+The store overwrites the ciphertext of each obsolete item (`Options.ErasedTables`) in place. Each waits up to 20 s or 10 minutes, in which a small store usually compacts it. Over that time the writes are spread evenly, 32 to a sync; the active segment is sealed first. An erasure costs the disk one or two pages, whatever the size of the store. Register records hold no part of a secret, and stay until compaction needs their space.
+
+|Event|Result|
+|-|-|
+|Power loss|The deletion and the segment's summary are durable before the first byte changes. The other bytes of a sector stay equal, so its old and new content serve the neighbouring records alike|
+|Restart|The store reads all obsolete items, newest segment first, and overwrites those that are not erased|
+|Read error|The erasure is retried. After a bad sector, or a failed write or sync, compaction removes the segment|
+|The item is deleted while compaction copies it|The copy is erased after that compaction, which waits for the scans of a start|

@@ -289,7 +289,7 @@ func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, en
 		unlogged[0], unlogged[1], record.Event.Epoch, formatTime(getTime(endedAt)))
 	if remote != nil {
 		target.addOverlap(siteClaims, endedAt,
-			"%v lacks a log together with %v and %v near %s, so an exchange between their sites could have no witness",
+			"%v lacks a log together with %v and %v near %s, so an exchange between their sites could be in no log",
 			remote.Subject, unlogged[0], unlogged[1], formatTime(getTime(endedAt)))
 	}
 }

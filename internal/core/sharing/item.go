@@ -1,7 +1,8 @@
 // Package sharing splits a secret into 16 shares and 12 repair pieces,
 // combines any 8 shares, and restores a lost item from a masked sum. It performs
 // no I/O, and all functions are safe for concurrent use. No memory address or
-// branch depends on a secret byte. docs/reference/sharing-format.md specifies the format.
+// branch depends on a secret byte. docs/reference/sharing-format.md specifies the items,
+// and specification.go the masked sums.
 //
 // The caller must ensure that a node receives at most one item of a write and a
 // site at most one stripe, and must compare a restored item with its digest.

@@ -19,7 +19,7 @@ import (
 )
 
 // ErrNoQuorum means that a lease is not recorded.
-var ErrNoQuorum = errors.New("too few witness groups in other sites have 7 members that answer")
+var ErrNoQuorum = errors.New("too few groups in other sites have 7 members that answer for the lease")
 
 // mapRecordID is the ID in [replica.TableMetadata] of the record of [Witnesses.SaveMapVersion]: the
 // format version, then the map version in 8 bytes. Any other content counts as another map.

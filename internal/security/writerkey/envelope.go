@@ -1,7 +1,8 @@
 // Package writerkey authenticates the writer of each value, with keys that clients
 // and gateways hold and nodes never do. A node can forge shares and register
 // states, but no value that a reader accepts. The keys encrypt nothing, so losing
-// them loses no data. docs/reference/sharing-format.md specifies the formats.
+// them loses no data. docs/reference/sharing-format.md specifies the envelope,
+// and specification.go the key ring file.
 package writerkey
 
 import (

@@ -48,7 +48,7 @@ func (c *witnessCaller) callWitness(
 			c.lastOffset.CompareAndSwap(offset, offset+1)
 		}
 	}
-	return fmt.Errorf("log the material for node %v at a witness: %w", receiver, err)
+	return fmt.Errorf("log the material for node %v at a third node: %w", receiver, err)
 }
 
 func (n *node) serveWitness(request *transport.Request) {

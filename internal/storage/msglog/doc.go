@@ -1,6 +1,6 @@
 // Package msglog writes and reads the message log: the evidence of what each
 // process sent and received. It holds no payload and no path.
-// docs/reference/message-log.md specifies the format.
+// specification.go specifies the format.
 //
 // Each life of a process writes one chain. A chain is a sequence of segment
 // files, a segment is a signed [Header] and a sequence of hash-chained blocks,

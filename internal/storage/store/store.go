@@ -1,5 +1,5 @@
 // Package store keeps a node's records in an encrypted append-only log with an
-// in-memory index and group commit. docs/reference/storage.md specifies the format.
+// in-memory index and group commit. specification.go specifies the format.
 //
 // [Store.Put] and [Store.Delete] are visible to [Store.Get] at once and become
 // durable in call order. A caller must wait for [Store.OnDurable] or
