@@ -197,6 +197,10 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 		return Metadata{}, newConflictError(&command, result.Version)
 	case result.Status == register.StatusIndeterminate:
 		return Metadata{}, &indeterminateError{path: path, command: result.Command}
+	case result.BlockingVersion != 0:
+		return Metadata{}, fmt.Errorf("%w: an unfinished refresh of version %d of %q has lost its items; "+
+			"save that version, which may still be readable, and then destroy it",
+			ErrUnavailable, result.BlockingVersion, path)
 	case result.Cause != nil:
 		return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, result.Cause)
 	default:

@@ -47,7 +47,7 @@ The CPU time rises by 7%, with the longer repair, and the rate of closed-loop pu
 ## Limits
 
 - Nodes cannot check that a proposed state follows from the previous one. A modified client with `write` can drop the list, and with `read` too can make an old write the latest. A check against the node's own record would deny honest proposals on each node that has missed a commit, and a refresh would still circumvent it.
-- A node learns an unfinished refresh of an old version from a write quorum of votes, and a ballot adopts it, without the item check that a latest write gets. If three sites lose its items before its commit, that version becomes unreadable.
+- If three sites lose the items of a refresh before its commit, [that version blocks the writes of its path](bugs/lost-refresh-replaces-retained-version.md) until it is destroyed.
 - Each version that reaches its retention costs a worker's ballot. A cluster whose secrets are each rewritten less than once a week runs one such ballot for each put.
 
 ## Verification
@@ -65,7 +65,7 @@ A second model tested the nodes.
 |Suspicion|Result|
 |-|-|
 |A restarted node verifies only the latest write|Confirmed: it erased the item of an old version whose refresh no member had. It now finds the version by the write IDs in the state, or else waits for the latest and each refreshed version. A lost refreshed version can thereby delay the erasure of such items until it ends|
-|An unfinished refresh of an old version is adopted without a check|Confirmed, and [open](bugs/lost-refresh-replaces-retained-version.md)|
+|An unfinished refresh of an old version is adopted without a check|Confirmed, and [fixed](bugs/lost-refresh-replaces-retained-version.md)|
 |Many versions expire at once|On 40 processes, 3,018 puts at 150 a second took 45 s of CPU time above the idle load, and their expiries 38 s, in one run. A sample of 37 versions had all expired. The burst was below the limit of 8 a second for each node; a backlog was not run|
 |Batches on a hot path during a failover|2 paths, each with 3 writers and 3 loops of destroys, refreshes and reads of old versions, under virtual time, with each region cut off in one run: 178 puts, 34 destroys, 71 refreshes and 180 reads. No version was wrong, lost or readable after its destroy. The test took 60 s for each region and was not kept|
 |A modified client|The threat model had no statement. Nodes also let a client with only `delete` make a replaced version the readable latest, which they now deny|

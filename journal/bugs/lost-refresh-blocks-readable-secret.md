@@ -15,6 +15,6 @@
 
 All were assessed by reading, and none was built.
 
-**Remedy.** A check-and-set of the value that `get` returns. In two runs on a cluster, `status`, `rebuild`, `refresh` and `delete` succeeded after `put --cas 1`. `refresh --max-age 0` named the path; `rebuild` and a plain `refresh` did not.
+**Remedy.** A check-and-set of the value that `get` returns. In two runs on a cluster, `status`, `rebuild`, `refresh` and `delete` succeeded after `put --cas 1`. `refresh --max-age 0` named the path; `rebuild` and a plain `refresh` did not. With retained versions that put [lost the replaced version](lost-refresh-replaces-retained-version.md), so it is now refused unless `max_versions` is 1, and a destroy of the version must precede it.
 
 **Test.** `register.TestLostRefreshBlocksBallotsOfAReadableSecret` is expected to fail, and also checks the remedy. The script is `_scripts/finds/lost-refresh-blocks-readable-secret`.

@@ -54,6 +54,7 @@ func (emptyAuthenticator) SignMessage([]byte) (register.Signature, []byte) {
 
 func (a emptyAuthenticator) GetRights() register.Rights             { return a }
 func (emptyAuthenticator) MayPropose(string) bool                   { return true }
+func (emptyAuthenticator) MayRead(string) bool                      { return true }
 func (emptyAuthenticator) MaySubmit(string, *register.Command) bool { return true }
 
 // newCannedCoordinator returns a coordinator whose nodes hold split as version 1 of benchmarkPath.

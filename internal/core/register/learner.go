@@ -81,7 +81,7 @@ func (l *Learner) AddReport(stripe int, member placement.MemberIndex, report *Vo
 
 // FindChosenProposal returns a proposal that witnesses have committed or that a write quorum has
 // accepted, or nil. An accept quorum does not suffice: a commit erases the previous version, so
-// it must survive every fault that an acknowledged write survives. See also [Learner.NeedsItemCheck].
+// it must survive every fault that an acknowledged write survives. See also [Learner.ListUnverifiedWrites].
 func (l *Learner) FindChosenProposal() *Proposal {
 	for _, c := range l.candidates {
 		voters := c.votes.getVoters()
@@ -95,10 +95,17 @@ func (l *Learner) FindChosenProposal() *Proposal {
 	return nil
 }
 
-// NeedsItemCheck reports whether the caller must verify 8 shares of chosen, the result of
-// [Learner.FindChosenProposal], before it commits that.
-func (l *Learner) NeedsItemCheck(chosen *Proposal) bool {
-	return chosen.State.HasSecret() && !slices.ContainsFunc(l.candidates, func(c *learnerCandidate) bool {
-		return isWitnessed(c.committers) && c.proposal.State.IsCurrent(chosen.State.WriteID)
-	})
+// ListUnverifiedWrites returns the writes of which the caller must verify 8 shares before it commits chosen, the
+// result of [Learner.FindChosenProposal], over its own committed state.
+func (l *Learner) ListUnverifiedWrites(chosen *Proposal, committed *State) (writes []*Value) {
+	for value := range chosen.State.AllWrites() {
+		isWitnessedWrite := slices.ContainsFunc(l.candidates, func(c *learnerCandidate) bool {
+			return isWitnessed(c.committers) && c.proposal.State.HasWrite(value.WriteID)
+		})
+		isUnfinishedRefresh := value.RefreshedAt != 0 && !committed.HasWrite(value.WriteID)
+		if !isWitnessedWrite && (value == &chosen.State.Value || isUnfinishedRefresh) {
+			writes = append(writes, value)
+		}
+	}
+	return writes
 }

@@ -70,6 +70,7 @@ func (c *scriptedCluster) SubmitLocally(LocalSubmission)   {}
 type lengthAuthenticator struct{}
 
 func (lengthAuthenticator) MayPropose(string) bool                       { return true }
+func (lengthAuthenticator) MayRead(string) bool                          { return true }
 func (lengthAuthenticator) MaySubmit(string, *Command) bool              { return true }
 func (a lengthAuthenticator) GetRights() Rights                          { return a }
 func (lengthAuthenticator) VerifyCertificate([]byte) ([]SignerID, error) { return []SignerID{{}}, nil }
@@ -118,7 +119,9 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 	switch request := request.(type) {
 	case *StoreRequest:
 		c.items[node] = append(c.items[node], request.Item)
-		return &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Latest: new(*record.GetLatest()), Certificate: []byte{1}}
+		vote := &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Certificate: []byte{1}, FallbackCertificate: []byte{1}}
+		new(record).ReportProposals(vote)
+		return vote
 	case *PrepareRequest:
 		vote := &Vote{
 			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot),

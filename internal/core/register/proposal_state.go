@@ -30,22 +30,23 @@ func (p *Proposer) proposeState() {
 		case needsCheck && (p.check == nil || p.check.request.WriteID != state.WriteID):
 			p.check = p.startItemCheck(&state.Value)
 		case hasStartedCheck, p.rejectUnverifiedRetainedWrites():
+		case p.findUnverifiedRefresh() != nil:
+			p.handleUnverifiedRefresh(p.findUnverifiedRefresh())
+			return
 		case !needsCheck:
 			p.sendAccept(&state, outcomes, ItemEpochs{})
 			return
 		case p.check.isRecoverable() && (isAdopted || !p.check.hasLostStripe()):
 			p.sendAccept(&state, outcomes, p.check.getEpochs(p.layout))
 			return
+		case mustKeep && state.RefreshedAt != 0:
+			p.handleUnverifiedRefresh(p.check)
+			return
 		case mustKeep:
 			p.Abort() // A read may have returned the write, and its commit would end the previous version.
 			return
 		case isAdopted:
-			if p.check.isUnrecoverable() {
-				p.unrecoverableWrites = append(p.unrecoverableWrites, state.WriteID)
-			}
-			p.lostWrites, p.check = append(p.lostWrites, state.WriteID), nil
-			p.recountPromises()
-			p.advanceBallot(true)
+			p.omitAdoptedWrite(p.check)
 			return
 		case p.check.hasLostStripe():
 			p.lostWrites, p.check = append(p.lostWrites, state.WriteID), nil
@@ -56,8 +57,21 @@ func (p *Proposer) proposeState() {
 	}
 }
 
+// omitAdoptedWrite continues the ballot with the promises that lack the write of the failed check.
+func (p *Proposer) omitAdoptedWrite(check *itemCheck) {
+	if check.isUnrecoverable() {
+		p.unrecoverableWrites = append(p.unrecoverableWrites, check.request.WriteID)
+	}
+	if p.lostWrites = append(p.lostWrites, check.request.WriteID); check == p.check {
+		p.check = nil
+	}
+	p.recountPromises()
+	p.advanceBallot(true)
+}
+
 func (p *Proposer) awaitsItemCheck() bool {
-	return p.check.isPending() || slices.ContainsFunc(p.retainedChecks, (*itemCheck).isPending)
+	return p.check.isPending() || slices.ContainsFunc(p.retainedChecks, (*itemCheck).isPending) ||
+		p.awaitsCommitQuery()
 }
 
 // applyCommands returns the adopted state after the commands. It fences a command whose write is lost.
@@ -85,7 +99,8 @@ func (p *Proposer) canOmitWrite(writeID sharing.WriteID) bool {
 	var others placement.VoterSet
 	for stripe := range others {
 		for member := range placement.AllMembers.All() {
-			if vote := p.grantedPromises[stripe][member]; vote == nil || !vote.getPossibleVote().State.IsCurrent(writeID) {
+			vote := p.grantedPromises[stripe][member]
+			if vote == nil || !vote.getPossibleVote().State.hasReplacingWrite(writeID) {
 				others[stripe] = others[stripe].Add(member)
 			}
 		}
@@ -93,9 +108,20 @@ func (p *Proposer) canOmitWrite(writeID sharing.WriteID) bool {
 	return p.layout.IsPromiseQuorum(others)
 }
 
-// isOmitted reports whether the write of state is one of writeIDs, and can be omitted.
-func (p *Proposer) isOmitted(state *State, writeIDs []sharing.WriteID) bool {
-	return state.HasSecret() && slices.Contains(writeIDs, state.WriteID) && p.canOmitWrite(state.WriteID)
+// isOmitted reports whether a replacing write of state is one of p.lostWrites, and can be omitted.
+func (p *Proposer) isOmitted(state *State) bool {
+	return slices.ContainsFunc(p.lostWrites, func(writeID sharing.WriteID) bool {
+		return state.hasReplacingWrite(writeID) && p.canOmitWrite(writeID)
+	})
+}
+
+// isSkipped reports whether state has an unrecoverable write that can be omitted, and gives no read an
+// answer that lower lacks.
+func (p *Proposer) isSkipped(state, lower *State) bool {
+	return slices.ContainsFunc(p.unrecoverableWrites, func(writeID sharing.WriteID) bool {
+		return (state.IsCurrent(writeID) || state.hasReplacingWrite(writeID) && state.preservesValue(lower)) &&
+			p.canOmitWrite(writeID)
+	})
 }
 
 // getPossibleVote returns the highest proposal of the promise v that is not merely a copy.
@@ -132,10 +158,10 @@ func (p *Proposer) isNeverChosen(ballot Ballot) bool {
 // unrecoverable: three groups have then lost their stripes.
 func (p *Proposer) skipUnrecoverableWrites(vote *Vote) *Vote {
 	counted := vote
-	if vote.Fallback != nil && p.isOmitted(&vote.Latest.State, p.unrecoverableWrites) {
+	if vote.Fallback != nil && p.isSkipped(&vote.Latest.State, &vote.Fallback.State) {
 		counted = &Vote{Voter: vote.Voter, Latest: vote.Fallback, Certificate: vote.FallbackCertificate}
 	}
-	if vote.Committed != nil && p.isOmitted(&counted.Latest.State, p.unrecoverableWrites) &&
+	if vote.Committed != nil && p.isSkipped(&counted.Latest.State, &vote.Committed.State) &&
 		(vote.IsFallbackCopy || p.isNeverChosen(counted.Latest.Ballot)) {
 		counted = &Vote{Voter: vote.Voter, Latest: vote.Committed}
 	}
@@ -153,7 +179,7 @@ func (p *Proposer) recountPromises() {
 			if vote == nil {
 				continue
 			}
-			if vote = p.skipUnrecoverableWrites(vote); p.isOmitted(&vote.Latest.State, p.lostWrites) {
+			if vote = p.skipUnrecoverableWrites(vote); p.isOmitted(&vote.Latest.State) {
 				omitted[stripe] = omitted[stripe].Add(member)
 			} else {
 				p.reported.addPromise(stripe, placement.NodeID{Group: group, Member: member}, vote)

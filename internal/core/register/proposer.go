@@ -24,8 +24,10 @@ type Proposer struct {
 	// check is the evidence of the items of the write to propose, and lostWrites holds those that failed it.
 	check      *itemCheck
 	lostWrites []sharing.WriteID
-	// retainedChecks holds the evidence of the other writes that the commands create.
+	// retainedChecks holds the evidence of the other writes that the ballot would commit.
 	retainedChecks []*itemCheck
+	// commitQuery is nil until an adopted refresh has failed its check.
+	commitQuery *commitQuery
 	// unrecoverableWrites holds those of lostWrites that no further report could make readable.
 	unrecoverableWrites []sharing.WriteID
 	// grantedPromises holds the last promise of each voter, whether or not it counts.
@@ -54,7 +56,10 @@ type ProposerResult struct {
 	Floor Timestamp
 	// RoundTrip is that of a delegate to its nearest write quorum.
 	RoundTrip time.Duration
-	Proposal  Proposal
+	// BlockingVersion is nonzero if an unfinished refresh of that version has lost its items and cannot be
+	// omitted. Every ballot that keeps the version then fails. It needs the right to read the path.
+	BlockingVersion uint64
+	Proposal        Proposal
 	// Outcomes holds the outcome of each command in Proposal, once an accept is sent.
 	Outcomes []Outcome
 }
@@ -118,6 +123,12 @@ func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Mes
 	if request, isCheck := call.(*ItemCheckRequest); isCheck {
 		handleReply := func(check *itemCheck) bool { return check.handleReply(node, request, reply) }
 		if p.accepts == nil && (handleReply(p.check) || slices.ContainsFunc(p.retainedChecks, handleReply)) {
+			p.advanceBallot(false)
+		}
+		return
+	}
+	if _, isQuery := call.(*ReadRequest); isQuery {
+		if p.handleCommitReport(node, reply); p.accepts == nil {
 			p.advanceBallot(false)
 		}
 		return

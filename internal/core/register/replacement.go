@@ -7,7 +7,15 @@ import (
 
 // A commit ends the record and the repair of the previous version. Whatever the votes for an unfinished
 // write are, neither a ballot nor a [Learner] therefore commits it over a secret until its holders have
-// reported 8 shares. Without them, the path changes only by a put or an erasing delete.
+// reported 8 shares. Without them, the path changes only by a put or an erasing delete. The same holds for
+// the refresh of any version, which only a command that ends that version removes.
+
+// hasReplacingWrite reports whether writeID is a write of s whose commit ends a previous one: the latest write,
+// or a retained refresh.
+func (s *State) hasReplacingWrite(writeID sharing.WriteID) bool {
+	value := s.FindWrite(writeID)
+	return value != nil && (value == &s.Value || value.RefreshedAt != 0)
+}
 
 // getCurrentWriteID returns the write that holds the secret of v, or zero.
 func (v *Value) getCurrentWriteID() sharing.WriteID {

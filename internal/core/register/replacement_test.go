@@ -167,22 +167,3 @@ func TestBallotThatPausesAfterItsItemCheckCommitsNoLostWrite(t *testing.T) {
 	require.False(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
 	w.expectUnresolvedWrite(t, &w.accept.Proposal)
 }
-
-// A ballot checks the items of an adopted write only if that is the latest.
-func TestLostRefreshReplacesARetainedVersion(t *testing.T) {
-	w := startLateWrite(t)
-	w.writeSecret(t, makeRetainingPut(3, 15), "third")
-	committed := w.records[w.layout.GetNode(0, 0)].Committed
-	w.command.Kind, w.command.PreviousWriteID = CommandRefresh, makePut(1, 0).WriteID
-	require.Equal(t, StatusApplied, committed.State.Apply(&w.command).Status)
-	committed.Ballot.Time++
-	w.accept.Proposal = committed
-	w.loseAcceptedWrite(2)
-	require.Equal(t, "first", string(w.readSelection(ReadSelection{Version: 1}).Secret))
-
-	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
-	result := w.readSelection(ReadSelection{Version: 1})
-	knownbugtest.ExpectSymptom(t, "lost-refresh-replaces-retained-version", result.UnreadableVersion == 1,
-		"UnreadableVersion is %d", result.UnreadableVersion)
-	w.expectSecret(t, "the read of the latest version", "third")
-}

@@ -7,16 +7,17 @@ import (
 )
 
 // A ballot can create writes other than its latest: the earlier puts of a batch, and the refresh of a retained
-// version, whose commit erases the previous items. Each needs the evidence that a latest write needs. A
-// retained write of the adopted state needs none, so its loss blocks no ballot.
+// version, whose commit erases the previous items. Each needs the evidence that a latest write needs. So does
+// an adopted refresh, until witnesses report its commit. Any other retained write of the adopted state needs
+// none, so its loss blocks no ballot.
 
-// startRetainedChecks makes p.retainedChecks those of the retained writes that the commands add to state. It
+// startRetainedChecks makes p.retainedChecks those of the retained writes of state that need evidence. It
 // reports whether one is new.
 func (p *Proposer) startRetainedChecks(state *State) (hasStarted bool) {
 	previous := p.retainedChecks
 	p.retainedChecks = nil
 	for value := range state.AllWrites() {
-		if value == &state.Value || p.reported.adopted.State.HasWrite(value.WriteID) {
+		if value == &state.Value || !p.needsRetainedCheck(value) {
 			continue
 		}
 		// The check of a writer's own stores starts as p.check.
@@ -31,6 +32,38 @@ func (p *Proposer) startRetainedChecks(state *State) (hasStarted bool) {
 	return hasStarted
 }
 
+func (p *Proposer) needsRetainedCheck(value *Value) bool {
+	return !p.reported.adopted.State.HasWrite(value.WriteID) ||
+		value.RefreshedAt != 0 && !p.isCommitWitnessed(value.WriteID)
+}
+
+// findUnverifiedRefresh returns the check of an adopted retained write that lacks 8 shares, or nil.
+func (p *Proposer) findUnverifiedRefresh() *itemCheck {
+	for _, check := range p.retainedChecks {
+		if p.reported.adopted.State.HasWrite(check.request.WriteID) && !check.isRecoverable() {
+			return check
+		}
+	}
+	return nil
+}
+
+// handleUnverifiedRefresh omits the adopted refresh of the failed check, or ends the ballot. It first queries
+// the voters, whose promises may have omitted its commit.
+func (p *Proposer) handleUnverifiedRefresh(check *itemCheck) {
+	switch writeID := check.request.WriteID; {
+	case p.commitQuery == nil && p.environment.GetAuthenticator().GetRights().MayRead(p.prepare.Path):
+		p.startCommitQuery()
+	case p.canOmitWrite(writeID):
+		p.omitAdoptedWrite(check)
+	default:
+		// A later commit may have replaced the refresh, and so erased its items.
+		if p.commitQuery != nil && p.reported.adopted.Ballot.IsAbove(p.commitQuery.highestCommit) && check.isUnrecoverable() {
+			p.result.BlockingVersion = p.reported.adopted.State.FindWrite(writeID).Version
+		}
+		p.Abort()
+	}
+}
+
 func (p *Proposer) startItemCheck(value *Value) *itemCheck {
 	name := sharing.WriteName{Key: p.layout.Key, WriteID: value.WriteID}
 	check := newItemCheck(p.environment, p.clusterMap, name, &value.Locations)
@@ -42,7 +75,8 @@ func (p *Proposer) startItemCheck(value *Value) *itemCheck {
 // there are any. The other commands of the ballot proceed.
 func (p *Proposer) rejectUnverifiedRetainedWrites() (hasRejected bool) {
 	for _, check := range p.retainedChecks {
-		if !check.isRecoverable() || check.hasLostStripe() {
+		isAdopted := p.reported.adopted.State.HasWrite(check.request.WriteID)
+		if !isAdopted && (!check.isRecoverable() || check.hasLostStripe()) {
 			p.lostWrites, hasRejected = append(p.lostWrites, check.request.WriteID), true
 		}
 	}

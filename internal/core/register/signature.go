@@ -29,6 +29,8 @@ func (s *Signature) Code(c *codec.Codec) {
 
 // Rights are what a certificate permits in the register protocol.
 type Rights interface {
+	// MayRead reports whether the holder may read the metadata of path.
+	MayRead(path string) bool
 	// MayPropose reports whether the holder may run ballots for path.
 	MayPropose(path string) bool
 	// MaySubmit reports whether a delegate may apply command to path for the holder.

@@ -47,6 +47,8 @@ type WriterResult struct {
 	HasAvoidedNode bool
 	// IsContended is true if other writers were at work on the key.
 	IsContended bool
+	// BlockingVersion is the [ProposerResult.BlockingVersion] of the ballot that caused a refusal.
+	BlockingVersion uint64
 	// Command includes the locations of the items, so that it can be submitted again.
 	Command Command
 	// Decision is set if a chosen proposal decided the command.
@@ -207,6 +209,9 @@ func (w *Writer) advanceWrite() {
 	case !w.proposer.isDone, w.caller.isPending:
 	case w.proposer.result.IsChosen:
 		w.finishWrite(w.proposer.result.GetReply(0, w.command.Kind))
+	case w.proposer.result.BlockingVersion != 0:
+		w.result.BlockingVersion = w.proposer.result.BlockingVersion
+		w.Abort() // A delegate would fail likewise, and leave the outcome indeterminate.
 	case w.submission == nil:
 		w.startSubmission()
 	case w.submission.decision != nil && w.submission.decision.Status == StatusSuperseded && w.isNewCommand:

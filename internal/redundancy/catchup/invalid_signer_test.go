@@ -18,6 +18,7 @@ func (v invalidSignerVerifier) VerifySignature([]byte, *register.Signature, []by
 }
 
 func (invalidSignerVerifier) MayPropose(string) bool                   { return true }
+func (invalidSignerVerifier) MayRead(string) bool                      { return true }
 func (invalidSignerVerifier) MaySubmit(string, *register.Command) bool { return true }
 
 var (

@@ -60,6 +60,22 @@ func TestSuspendedGroupsRestoreNoGroupOfTheirPair(t *testing.T) {
 		findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0b11, evidence).AbsentGroups)
 }
 
+// Only its partner has the writes of the pair, however current the suspended groups are.
+func TestGroupOfAPairWaitsForItsPartner(t *testing.T) {
+	clusterMap, active := newSuspensionFixture(t)
+	clusterMap.Ranges = clusterMap.Ranges[:1]
+	service := New(Options{Map: placement.NewLiveMap(clusterMap), Self: placement.NodeID{Group: 2}})
+	replica := suspension.Replica{Register: suspension.Register{State: *active}, Merged: createMergeMark(clusterMap, active)}
+	for groups, expected := range map[string]EvidenceGap{
+		"--wccc": {}, "ccw-cc": {AbsentGroups: []placement.GroupID{3}, LacksDisks: true}, "ccr-cc": newAbsenceGap(3),
+		"--rrcc": {AbsentGroups: []placement.GroupID{0, 1}, LacksDisks: true},
+	} {
+		gap, err := service.findGap(clusterMap, active, createGroupEvidence(groups, replica))
+		require.NoError(t, err)
+		require.Equal(t, expected, gap, groups)
+	}
+}
+
 func TestLossOfAllDisksThatKnowAFailoverNeedsAnOperator(t *testing.T) {
 	clusterMap, state := newSuspensionFixture(t)
 	for groups, expected := range map[string]bool{"ccwwcc": true, "ccwrcc": false} {

@@ -77,22 +77,17 @@ func (w *writeCopies) isUnreadable() bool {
 }
 
 // LearnCommits asks the voters of names, and commits the proposals that their reports prove chosen.
-// A write that no witnesses have committed also needs 8 shares, because its commit ends the previous version.
+// A write that no witnesses have committed also needs 8 shares, because its commit ends the previous one.
 func (a *Agent) LearnCommits(ctx context.Context, names []sharing.WriteName) {
 	var writes []chosenWrite
 	var batch describeBatch
-	for index, learner := range a.queryVotes(ctx, names) {
+	for _, learner := range a.queryVotes(ctx, names) {
 		record, err := a.Replica.GetRecord(learner.Layout.Key)
 		write := chosenWrite{path: record.Path, proposal: learner.FindChosenProposal()}
 		if write.proposal == nil || err != nil || write.path == "" {
 			continue
 		}
-		state := &write.proposal.State
-		if learner.NeedsItemCheck(write.proposal) {
-			write.checked = append(write.checked, a.addHolderQueries(&batch, learner.Layout.Key, &state.Value))
-		}
-		// The refresh of a retained version ends its previous write too.
-		if value := state.FindWrite(names[index].WriteID); value != nil && value != &state.Value && value.RefreshedAt != 0 {
+		for _, value := range learner.ListUnverifiedWrites(write.proposal, &record.Committed.State) {
 			write.checked = append(write.checked, a.addHolderQueries(&batch, learner.Layout.Key, value))
 		}
 		writes = append(writes, write)

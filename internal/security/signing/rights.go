@@ -21,6 +21,9 @@ func (r Rights) GetProposalPermissions(path string) access.Permission {
 	return r.GetPermissions(path) & ChangePermissions
 }
 
+// MayRead implements [register.Rights].
+func (r Rights) MayRead(path string) bool { return r.GetPermissions(path)&access.Read != 0 }
+
 // MayPropose implements [register.Rights].
 func (r Rights) MayPropose(path string) bool { return r.GetProposalPermissions(path) != 0 }
 

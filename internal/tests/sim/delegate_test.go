@@ -28,6 +28,7 @@ const clientCertificate = "client"
 
 func (hashAuthenticator) MayPropose(string) bool                   { return true }
 func (hashAuthenticator) MayDecide(string) bool                    { return true }
+func (hashAuthenticator) MayRead(string) bool                      { return true }
 func (hashAuthenticator) MaySubmit(string, *register.Command) bool { return true }
 func (a hashAuthenticator) GetRights() register.Rights             { return a }
 

@@ -79,6 +79,12 @@ var mutations = []struct {
 	{"history: read the latest version instead", []replacement{
 		{"core/register/evidence.go", "ownHistory, e.selection.Version)", "ownHistory, 0)"},
 	}, errNotLinearizable},
+	{"history: commit a lost refresh by a ballot", []replacement{
+		{"core/register/retained_check.go", "value.RefreshedAt != 0 && !p.isCommitWitnessed(value.WriteID)", "false"},
+	}, errUnavailable},
+	{"history: learn the commit of a lost refresh", []replacement{
+		{"core/register/learner.go", "value.RefreshedAt != 0 && !committed.HasWrite(value.WriteID)", "false"},
+	}, errUnavailable},
 	{"liar: believe one commit in a read", []replacement{
 		{"core/register/evidence.go", "isWitnessed(c.committers)", "c.committers != (placement.VoterSet{})"},
 	}, errNotLinearizable},
@@ -108,12 +114,20 @@ var mutations = []struct {
 	}, errWrongItem},
 }
 
-// directedTests names the test of package catchup that catches each mutation whose order of events is too
-// rare for a search of maxSearchSeedCount seeds to find it reliably.
-var directedTests = map[string]string{
-	"catch up without accepted proposals":              "TestProposalThatAReadCanReturnSurvivesARollback",
-	"map change: inherit from donors with the old map": "TestDonorWithThePreviousMapIsNoDonorOfAnInheritance",
-	"lost group: count it as a donor":                  "TestRemovedGroupIsNoDonorOfAnInheritance",
+// directedTest is a test of a package under internal.
+type directedTest struct{ packagePath, name string }
+
+// directedTests names the test that catches each mutation whose order of events is too rare for a search of
+// maxSearchSeedCount seeds to find it reliably.
+var directedTests = map[string]directedTest{
+	"catch up without accepted proposals": {"redundancy/catchup", "TestProposalThatAReadCanReturnSurvivesARollback"},
+	"map change: inherit from donors with the old map": {
+		"redundancy/catchup", "TestDonorWithThePreviousMapIsNoDonorOfAnInheritance",
+	},
+	"lost group: count it as a donor":             {"redundancy/catchup", "TestRemovedGroupIsNoDonorOfAnInheritance"},
+	"region: recover from any partner":            {"redundancy/catchup", "TestGroupOfAPairWaitsForItsPartner"},
+	"history: commit a lost refresh by a ballot":  {"tests/sim", "TestLostRefreshKeepsItsVersionUntilADestroy"},
+	"history: learn the commit of a lost refresh": {"tests/sim", "TestLostRefreshKeepsItsVersionUntilADestroy"},
 }
 
 // writeOverlay returns the file for the -overlay flag that applies replacements.
@@ -177,8 +191,8 @@ func TestMutationsAreCaught(t *testing.T) {
 
 // planSearch returns the arguments of the `go test` that must catch the mutation name, and a pattern of its failure.
 func planSearch(name string, expected error) (arguments []string, failurePattern string) {
-	if testName, isDirected := directedTests[name]; isDirected {
-		return []string{"-run", "^" + testName + "$", "github.com/wayward-custody/sharevault/internal/redundancy/catchup"}, "--- FAIL: " + testName
+	if test, isDirected := directedTests[name]; isDirected {
+		return []string{"-run", "^" + test.name + "$", "../../" + test.packagePath}, "--- FAIL: " + test.name
 	}
 	scenario, _, _ := strings.Cut(name, ":")
 	firstSeed := map[string]int{

@@ -164,30 +164,17 @@ func TestAcceptedPutIsCommittedAfterARestartWithoutWorkers(t *testing.T) {
 	w.runFor(2 * time.Second)
 	path := w.paths[0]
 	layout := w.clusterMap.GetLayout(path.key)
-	listRecords := func() (records []register.Record, acceptors placement.VoterSet) {
-		for stripe, group := range layout.Primaries {
-			for _, m := range w.listMachines(group, placement.AllMembers) {
-				record, err := m.life.replica.GetRecord(path.key)
-				requireNoError(err)
-				if records = append(records, record); record.Accepted != nil {
-					acceptors[stripe] = acceptors[stripe].Add(m.id.Member)
-				}
-			}
-		}
-		return records, acceptors
-	}
 	writer := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
-	writer.beforeSend = func() {
-		_, acceptors := listRecords()
-		writer.isDead = writer.isDead || layout.IsWriteQuorum(acceptors)
-	}
+	writer.beforeSend = func() { writer.isDead = writer.isDead || layout.IsWriteQuorum(w.getAcceptors(path)) }
 	writer.runRequest(path, history.Put, defaultTimeout, func(history.Outcome) {})
 	w.runFor(900 * time.Millisecond)
 	expectCommittedVersion := func(expected uint64) {
-		records, _ := listRecords()
-		for _, record := range records {
-			if version := record.Committed.State.Version; version != expected {
-				t.Fatalf("a voter has committed version %d, expected %d", version, expected)
+		for _, group := range layout.Primaries {
+			for _, m := range w.listMachines(group, placement.AllMembers) {
+				record, err := m.life.replica.GetRecord(path.key)
+				if requireNoError(err); record.Committed.State.Version != expected {
+					t.Fatalf("node %v has committed version %d, expected %d", m.id, record.Committed.State.Version, expected)
+				}
 			}
 		}
 	}
