@@ -71,3 +71,23 @@ A second model tested the nodes.
 |A modified client|The threat model had no statement. Nodes also let a client with only `delete` make a replaced version the readable latest, which they now deny|
 
 Of 400 new seeds with a history (the offsets from 77,000 of 8 scenarios), one failed, by [a bug of the failover](region-failover.md#a-move-into-the-suspended-sites).
+
+## Cost of three versions
+
+`scripts/rack-loss-benchmark` with 20,000 secrets and `kill:4800:0`, on 32 vCPUs of an AMD EPYC guest, after `settings set --mount --max-versions N` and 12 s of closed-loop puts that fill the histories. Each cell has three alternating runs. No request failed or was wrong.
+
+|`max_versions`|Read p99 in repair, ms|Write p99 in repair, ms|Items repaired|Repair time, s|Closed-loop puts a second|CPU time of the run, s|
+|-|-|-|-|-|-|-|
+|1|77.0, 50.8, 51.1|393, 296, 322|About 4,100|4.7, 4.6, 4.7|2,809, 4,660, 4,848|1,084, 1,099, 1,111|
+|3|62.4, 52.4, 59.9|337, 310, 354|About 12,400|6.0, 6.0, 6.1|4,233, 4,455, 4,465|1,175, 1,156, 1,198|
+
+The host withheld 247, 2 and 1 s of CPU time in the first row, and 16, 5 and 31 s in the second. The latencies follow that, so these runs do not isolate the cost to the read p99: it is 17% by the medians, and 3% by the least disturbed runs.
+
+Each version that reaches its retention costs a worker's ballot, about 0.8 of the CPU time of a put: 12.5 against 15 ms, summed over 40 nodes and their gateways on 4 busy cores, for 3,018 of each at 150 a second. An evicted version costs none. These rates are calculated:
+
+|Expiries a second, at 4,000 puts a second to 40 million secrets|Rate|Added to the CPU time of the puts|
+|-|-|-|
+|Default settings: each path has at most 3 replaced versions, and each stays for 7 days|At most 200 on average|4%|
+|A retention below the time between two puts of a path|4,000|80%|
+
+A node requests at most 8 expiries a second, so the versions of a bulk rewrite can outlast their retention: by at least 2.3 hours for 40 million on 600 nodes.

@@ -1,5 +1,5 @@
 // Package accessquery answers who has read a secret, from the access logs of gateways and the logs of the nodes.
-// It reports each gap in that evidence. docs/access-query.md states what it can miss.
+// It reports each gap in that evidence. docs/guide/access.md states what it can miss.
 package accessquery
 
 import (

@@ -1,7 +1,8 @@
 // Package readlog keeps what the message logs of nodes say about reads, after a collector has pruned them.
 //
 // Each segment becomes one [Extract], with about 5 bytes for each share that the node has sent to a client, and
-// with what a query needs to tell whether the extracts of a node are complete. docs/access-query.md has the format.
+// with what a query needs to tell whether the extracts of a node are complete.
+// docs/reference/formats.md has the format.
 package readlog
 
 import (

@@ -2,7 +2,7 @@
 //
 // An operator writes a [Role] to the signed set. A gateway signs a token that names the role and carries no
 // rights, so a login writes nothing, and every gateway verifies the token against its own copy of the set. Only
-// renewals and revocations are entries. docs/logins.md specifies the formats.
+// renewals and revocations are entries. docs/reference/formats.md specifies the formats.
 package login
 
 import (

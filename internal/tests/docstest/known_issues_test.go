@@ -1,6 +1,7 @@
 package docstest
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -18,5 +19,18 @@ func TestKnownIssuesNameEveryExpectedFailure(t *testing.T) {
 				assert.True(t, strings.Contains(knownIssues, match[1]+"`"), "docs/known-issues.md omits %s of %s", match[1], file)
 			}
 		}
+	}
+}
+
+func TestReadmeCountsTheKnownIssuesAndListsTheSevereOnes(t *testing.T) {
+	manual := ReadManual(t)
+	readme, knownIssues := manual["README.md"], manual["docs/known-issues.md"]
+	// Each table has a header and a separator line.
+	issueCount := strings.Count(knownIssues, "\n|") - 2*strings.Count(knownIssues, "\n|-")
+	countLink := fmt.Sprintf("[%d open bugs](docs/known-issues.md)", issueCount)
+	assert.True(t, strings.Contains(readme, countLink), "README.md lacks %s", countLink)
+	for _, class := range []string{"Lost data", "Wrong answer", "Security"} {
+		assert.Equal(t, strings.Count(knownIssues, "\n|"+class+"|"), strings.Count(readme, "\n- **"+class+".**"),
+			"README.md needs one list item for each known issue of the class %q", class)
 	}
 }
