@@ -40,9 +40,9 @@ The first plan was to move both stripes and rebuild once. It stalls on a secret 
 
 For the same reason, a secret with two lost stripes is refreshed before either moves, if one of them needs it.
 
-## Limit found by reading
+## A stale read
 
-A put that the lost groups had committed, and one survivor had only accepted, is a copy in both targets. If it also has fewer than 8 items left, a ballot may omit it, although a client in the lost region may have read it. It was never acknowledged.
+A put that the lost groups had committed, and one survivor had only accepted, is a copy in both targets. If it also had fewer than 8 items left, a ballot omitted it, although a client may have read it. That was [a stale read](bugs/read-put-is-omitted-after-three-losses.md), and is now a refusal.
 
 ## Independent test
 

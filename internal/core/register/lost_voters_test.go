@@ -1,0 +1,77 @@
+package register
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
+)
+
+// readUncommittedWrite has the first three groups accept the late write, and a read return it. The last three
+// groups then lose its items. The result is the record that precedes the write.
+func (w *lateWrite) readUncommittedWrite(t *testing.T) (snapshot Record) {
+	t.Helper()
+	snapshot = w.records[w.layout.GetNode(0, 0)]
+	snapshot.Promises = nil
+	w.deliverAccepts(placement.WriteGroupCount)
+	w.isLost = func(node placement.NodeID, _ protocol.Request) bool { return node.Group == w.layout.Primaries[3] }
+	require.Equal(t, "second", string(w.runRead().Secret))
+	w.isLost = nil
+	w.loseStripes(3)
+	return snapshot
+}
+
+// replaceLostGroups removes the primary groups of stripes from the map, and gives each stripe a new, empty group.
+func (w *lateWrite) replaceLostGroups(stripes ...int) {
+	changed := *w.clusterMap
+	changed.Sites, changed.Groups = slices.Clone(changed.Sites), slices.Clone(changed.Groups)
+	changed.Ranges = slices.Clone(changed.Ranges)
+	for _, stripe := range stripes {
+		changed.Groups[w.layout.Primaries[stripe]].State = placement.GroupRemoved
+		changed.Ranges[w.layout.Key.GetRange()][stripe] = placement.GroupID(len(changed.Groups))
+		changed.Groups = append(changed.Groups, placement.Group{Site: len(changed.Sites)})
+		changed.Sites = append(changed.Sites, placement.Site{})
+	}
+	w.clusterMap, w.layout = &changed, changed.GetLayout(w.layout.Key)
+	w.isCutOff = func(node placement.NodeID) bool { return changed.IsRemoved(node.Group) }
+}
+
+// Only the first group has a vote, as if no other had accepted the put.
+func TestPutThatWasReadIsNotOmittedAfterTheLossOfARegion(t *testing.T) {
+	w := startLateWrite(t)
+	w.readUncommittedWrite(t)
+	w.replaceLostGroups(1, 2)
+	w.restartGroups(1, 2)
+
+	require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal)
+	result := w.runRead()
+	require.False(t, result.IsAnswered, "the secret is %q", result.Secret)
+	require.Equal(t, Outcome{StatusApplied, 3}, w.writeSecret(t, makeCheckAndSet(9, 2), "third"))
+	w.expectSecret(t, "the read after the put", "third")
+}
+
+func TestPutOfOneGroupIsOmittedAfterTheLossOfOneSite(t *testing.T) {
+	w := startLateWrite(t)
+	w.deliverAccepts(1)
+	w.loseStripes(3)
+	w.replaceLostGroups(1)
+	w.restartGroups(1)
+	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
+	w.expectSecret(t, "the read", "first")
+}
+
+// The final records are also those of a put that one group has accepted, after two groups have restarted.
+func TestPutThatWasReadIsOmittedAfterTwoSimultaneousRollbacks(t *testing.T) {
+	w := startLateWrite(t)
+	snapshot := w.readUncommittedWrite(t)
+	w.updateRecords(func(record *Record) { *record = snapshot }, 1, 2)
+	w.restartGroups(1, 2)
+
+	w.runBallot(Command{Kind: CommandFence})
+	secret := string(w.runRead().Secret)
+	knownbugtest.ExpectSymptom(t, "read-put-is-omitted-after-three-losses", secret == "first", "the secret is %q", secret)
+}
