@@ -47,7 +47,7 @@ type WriterResult struct {
 	HasAvoidedNode bool
 	// IsContended is true if other writers were at work on the key.
 	IsContended bool
-	// BlockingVersion is the [ProposerResult.BlockingVersion] of the ballot that caused a refusal.
+	// BlockingVersion is the [ProposerResult.BlockingVersion] of the ballot that ended the write.
 	BlockingVersion uint64
 	// Command includes the locations of the items, so that it can be submitted again.
 	Command Command
@@ -228,7 +228,8 @@ func (w *Writer) advanceWrite() {
 		if decision.Status != StatusFenced || w.failedBallots.isExcludedBy(decision) || w.submission.pendingCount == 0 {
 			w.finishWrite(decision)
 		}
-	case w.submission.isRefused() && !w.mayHaveApplied():
+	case w.submission.blockingVersion != 0, w.submission.isRefused() && !w.mayHaveApplied():
+		w.result.BlockingVersion = w.submission.blockingVersion
 		w.Abort()
 	}
 }
