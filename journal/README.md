@@ -104,6 +104,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The cost of a refusal, and the queues before the limiter](cost-of-refusals.md)
 - [The gateway's own cost](gateway-cost.md)
 - [Baseline](baseline.md)
+- [Earlier benchmarks](earlier-benchmarks.md)
 - [What the correctness fixes cost together](cost-of-fixes.md)
 - [The full-size runs](scale.md)
 

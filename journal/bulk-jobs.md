@@ -44,7 +44,7 @@ A wrong guess: that a rebuild needed a new protocol, because 168 terms of 1.6 KB
 
 ## Results
 
-[The benchmarks](../docs/benchmarks-components.md#bulk-jobs) have the table. On 120 nodes beside clients, a refresh ran at 360 to 480 a second and a rotation at 410 to 640. Five times the nodes would meet 6 hours, narrowly for the refresh. That extrapolation assumes that the shared CPU was the limit; it does not hold if the probe reacts to something that does not shrink with the cluster. A refresh raised the read p99 by 4 to 10%.
+[The benchmarks](earlier-benchmarks.md#bulk-jobs) have the table. On 120 nodes beside clients, a refresh ran at 360 to 480 a second and a rotation at 410 to 640. Five times the nodes would meet 6 hours, narrowly for the refresh. That extrapolation assumes that the shared CPU was the limit; it does not hold if the probe reacts to something that does not shrink with the cluster. A refresh raised the read p99 by 4 to 10%.
 
 **The benchmark failed in part.** Each run was limited to 105 s. At 4,000 secrets it ended in the step `rebalance`, which adds a group and waits for the moves, and at 16,000 in the rotation. It left no log, so it is unknown whether that step was slow or stalled. Rebuild and rebalance thus have only figures from shared cores, and the rotation one size:
 

@@ -48,7 +48,7 @@ My first guess was that the wait would protect a gateway from any caller. It doe
 
 ## Result
 
-`overload-benchmark` on an idle machine, in three alternating runs with three clusters at a time. Before is c3e6bc7e, and after is d6f650ad with the lower bound for writes. [The manual](../docs/benchmarks.md#overload) has the other figures of the latter. The changes were not measured apart.
+`overload-benchmark` on an idle machine, in three alternating runs with three clusters at a time. Before is c3e6bc7e, and after is d6f650ad with the lower bound for writes. [The earlier figures](earlier-benchmarks.md#overload) have the other figures of the latter. The changes were not measured apart.
 
 |Before; after|2 ×, shared|8 ×, shared|8 ×, gateways apart|
 |-|-|-|-|

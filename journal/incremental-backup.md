@@ -46,7 +46,7 @@ Backups hold the latest version and the path's settings. Retained versions would
 
 ## Measurements
 
-`scripts/backup-benchmark`, once for each size, with the command and 40 nodes on 3 cores of a machine at a load average of 90 to 230. The cluster's CPU time includes about one idle core. [The manual](../docs/benchmarks-components.md#import-and-export) has the table.
+`scripts/backup-benchmark`, once for each size, with the command and 40 nodes on 3 cores of a machine at a load average of 90 to 230. The cluster's CPU time includes about one idle core. [The earlier figures](earlier-benchmarks.md#import-and-export) have the table.
 
 The first run failed in a way that was not expected. With the bulk throttle's default of 2 ms, the import fell to **35 secrets a second** without any client, against 346 without it: the machine's own scheduling delays exceeded the limit. A backup that yields can miss its interval, so imports and exports yield only on request. The throttle has since learned to ignore delays that it does not cause; that was not measured here.
 

@@ -24,7 +24,7 @@ The replica and the store, below the transport. [An earlier attempt](not-shipped
 |A Go map of decoded replies|The collector would mark 60,000 objects in each cycle, on the only processor. Not built|
 |`mmap`|A page cache miss would stop a processor unseen by the scheduler. Not built|
 
-**The gain depends on the working set.** The cluster benchmarks have 13,000 to 16,000 shares on a node, which fit. A full node has 1.07 million, so uniform keys hit 3% of the time and pay for the insertion. [The benchmarks](../docs/benchmarks-storage.md#get-put-and-commit) have both cases.
+**The gain depends on the working set.** The cluster benchmarks have 13,000 to 16,000 shares on a node, which fit. A full node has 1.07 million, so uniform keys hit 3% of the time and pay for the insertion. [The benchmarks](earlier-benchmarks.md#get-put-and-commit) have both cases.
 
 I first invalidated an entry only at a change of the record. An item of the current write is also erased, after its stripe has moved, and a read in between would have kept that share in memory. `TestReadCacheAgreesWithTheStore` covers it.
 

@@ -1,6 +1,6 @@
 # The start and memory of a large node
 
-A full node should serve 5 s after a start, in 350 MiB, and one with 10 times the records after 20 s, in 2 GiB. They took 12 s and 136 s, on one core. [The benchmarks](../docs/benchmarks-storage.md) have today's figures.
+A full node should serve 5 s after a start, in 350 MiB, and one with 10 times the records after 20 s, in 2 GiB. They took 12 s and 136 s, on one core. [The benchmarks](earlier-benchmarks.md) have today's figures.
 
 ## Changes
 

@@ -39,7 +39,7 @@ The bound is loose in one case. If a spare is replaced between two exchanges of 
 
 ## Measurements
 
-The machine was shared, with a load average near 50 on 32 cores, so rates are low and latency under refresh was not measured. [The figures](../docs/benchmarks-components.md#refresh) give 9.6 to 10.5 ms of node CPU for a refresh against 3.6 to 3.7 ms for a put; the message count predicted a factor of 1.9, not 2.7. The rest was not profiled; a holder reads and hashes its old item three times. At the default 100 a second that is one core of a 600-node cluster, so it was left.
+The machine was shared, with a load average near 50 on 32 cores, so rates are low and latency under refresh was not measured. [The figures](earlier-benchmarks.md#refresh) give 9.6 to 10.5 ms of node CPU for a refresh against 3.6 to 3.7 ms for a put; the message count predicted a factor of 1.9, not 2.7. The rest was not profiled; a holder reads and hashes its old item three times. At the default 100 a second that is one core of a 600-node cluster, so it was left.
 
 The simulation ran 6,000 seeds with 0 to 2 dealers: 1,804 refreshes committed under faults, 720 were superseded and 16,191 failed, as most faults leave fewer than 28 items. One seed failed a new check, that a refresh succeeds after the faults: a delayed dealer from the fault period had won the race, which is correct. The check now waits for those dealers. The mutations "refresh a superseded write" and "commit a refresh without all items" are caught at seeds 17 and 39.
 

@@ -67,7 +67,7 @@ The effect of these changes on the clients' p99 is **not measured**: my one run 
 
 ## Results
 
-On an idle machine with 32 vCPUs and tmpfs, under the group's part of the design load. [The benchmark page](../docs/benchmarks-repair.md) has all figures.
+On an idle machine with 32 vCPUs and tmpfs, under the group's part of the design load. [The benchmark page](earlier-benchmarks.md) has all figures.
 
 |Run|Last item, s|µs|Bytes|Read p99 in the site, quiet and while rebuilding, ms|
 |-|-|-|-|-|

@@ -32,7 +32,7 @@ type interfaceStore interface {
 	Delete(ctx context.Context, path string) error
 }
 
-// BenchmarkInterfaces times sequential operations. See docs/benchmarks-interfaces.md.
+// BenchmarkInterfaces times sequential operations. See docs/benchmarks.md.
 func BenchmarkInterfaces(b *testing.B) {
 	if *clusterDirectory == "" {
 		b.Skip("-cluster is not set")
