@@ -10,6 +10,9 @@
  * Its write stays readable. The rules that omit it too, or skip a vote that is never chosen, are
  * not modelled: internal/core/register/discarded_test.go checks their invariant on the real records.
  *
+ * The new write is a refresh, whose omission changes no answer of a read. WITH_PUT makes it a put, whose
+ * copies a ballot never skips. Assertion 3 then has no exception, and 5 does not hold.
+ *
  * Assertions:
  *   1. A group that holds no stripe of the new write accepts it only from a ballot that had no
  *      report of that group, or that adopted it from a promise.
@@ -28,6 +31,9 @@
  * configuration: -DROLLBACK_COUNT=0 -DWITH_EARLIER_PROPOSAL
  * configuration: -DROLLBACK_COUNT=3 -DWITH_EARLIER_PROPOSAL
  * configuration: -DROLLBACK_COUNT=0 -DWITH_LOST_MARKS
+ * configuration: -DROLLBACK_COUNT=3 -DWITH_PUT
+ * configuration: -DROLLBACK_COUNT=3 -DWITH_PUT -DWITH_EARLIER_PROPOSAL
+ * seeded-bug: SKIP_COPY_OF_PUT -DROLLBACK_COUNT=3 -DWITH_PUT a later ballot ignores the copies of an unreadable put
  * seeded-bug: KEEP_UNCHECKED -DWITH_LOST_MARKS a ballot commits a write that it cannot omit without a check of its items
  * seeded-bug: REPLACING_COPY_IS_VOTE -DWITH_EARLIER_PROPOSAL a copy that replaces an unresolved proposal is not marked
  * seeded-bug: FORGET_OWN_PROPOSAL -DWITH_EARLIER_PROPOSAL a marked copy erases the proposal that it replaces
@@ -90,8 +96,12 @@ Ballot ballots[BALLOT_COUNT + 1];
 
 #define IS_CHOSEN(number) (ballots[number].write == NEW_WRITE && COUNT(ballots[number].voters) >= ACCEPT_QUORUM)
 #define LAST ballots[BALLOT_COUNT]
-#define MUST_KEEP (rollback_count == 0 && IS_CHOSEN(1) || \
-	COUNT(ballots[1].voters) >= WRITE_QUORUM && (!has_overlap || COUNT(holders) >= READABLE_STRIPE_COUNT))
+#ifdef WITH_PUT
+#define MAY_REVERT false
+#else
+#define MAY_REVERT (has_overlap && COUNT(holders) < READABLE_STRIPE_COUNT)
+#endif
+#define MUST_KEEP (rollback_count == 0 && IS_CHOSEN(1) || COUNT(ballots[1].voters) >= WRITE_QUORUM && !MAY_REVERT)
 
 inline lose_stripe(group) {
 	holders = holders & ~(1 << group);
@@ -215,10 +225,12 @@ proctype Group(byte group) {
 #else
 #define POSSIBLE_VOTERS (LAST.reporters & ~LAST.copiers)
 #endif
-#ifdef OMIT_READABLE_COPY
-#define IS_UNRECOVERABLE true
+#if defined(OMIT_READABLE_COPY)
+#define MAY_SKIP_COPIES true
+#elif defined(WITH_PUT) && !defined(SKIP_COPY_OF_PUT)
+#define MAY_SKIP_COPIES false
 #else
-#define IS_UNRECOVERABLE (COUNT(LAST.missing) > GROUP_COUNT - READABLE_STRIPE_COUNT)
+#define MAY_SKIP_COPIES (COUNT(LAST.missing) > GROUP_COUNT - READABLE_STRIPE_COUNT)
 #endif
 #define CAN_OMIT (COUNT(ALL_GROUPS & ~POSSIBLE_VOTERS) >= WRITE_QUORUM)
 #if defined(ADOPT_UNCHECKED)
@@ -237,7 +249,7 @@ proctype Group(byte group) {
 #define MAY_OMIT (COUNT(LAST.missing) > GROUP_COUNT - READABLE_STRIPE_COUNT)
 #else
 #define MAY_OMIT (COUNT(LAST.promisers & ~LAST.reporters) >= WRITE_QUORUM || \
-	IS_UNRECOVERABLE && COUNT(LAST.promisers & ~POSSIBLE_VOTERS) >= WRITE_QUORUM)
+	MAY_SKIP_COPIES && COUNT(LAST.promisers & ~POSSIBLE_VOTERS) >= WRITE_QUORUM)
 #endif
 
 #define FINDS_EARLIER_PROPOSAL \
@@ -250,7 +262,7 @@ proctype LaterProposer() {
 		:: LAST.reporters != 0 && MAY_ADOPT -> LAST.write = NEW_WRITE; LAST.is_adopted = true
 		:: MAY_OMIT && MAY_APPLY -> LAST.write = NEW_WRITE; assert(FINDS_EARLIER_PROPOSAL)
 		:: MAY_OMIT -> LAST.write = OLD_WRITE; assert(!MUST_KEEP && FINDS_EARLIER_PROPOSAL)
-#ifndef WITH_LOST_MARKS
+#if !defined(WITH_LOST_MARKS) && !defined(WITH_PUT)
 		:: !CAN_OMIT && is_lost -> assert(false)
 #endif
 		fi

@@ -28,3 +28,5 @@
 **Cost.** A ballot that finds copies takes one more round trip. While absent holders leave open whether such a write is readable, ballots that would keep it fail. Without a worker, a copy waits for a reader or writer. A record with a copy can hold a third proposal until the next commit.
 
 **Tests.** `register.TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable`, `register.TestLaterBallotWaitsForTheHoldersOfACopiedWrite`, `catchup.TestRecoveryMarksACopyOnlyIfOneOtherGroupHasVotes`, `register.TestLaterBallotOmitsACopyAndAdoptsTheProposalThatItDisplaced`, `register.TestFallbackIsTheHighestVoteOutsideTheSourceGroup`, `catchup.TestRecoveryKeepsTheProposalBelowACopy`, `replica.TestCopyFromASingleOtherGroupDoesNotBecomeAVote` and `model/late_write.pml`.
+
+**Since then.** The bound above was [a stale read](read-put-is-omitted-after-three-losses.md). A ballot now skips only the copies of a refresh, and those of a put make it fail.

@@ -56,31 +56,40 @@ func (w *lateWrite) restartGroups(stripes ...int) {
 	}
 }
 
-// The first group alone accepts the late put, and the second an earlier one. Neither is readable.
-func TestBallotOmitsTwoPutsWithoutItems(t *testing.T) {
+// loseTwoWrites has the first group alone accept the late write, and the second an earlier one of the same kind.
+// Neither is readable. The groups of restarts then recover.
+func (w *lateWrite) loseTwoWrites(t *testing.T, isEarlierVoteLost bool, restarts []int) {
+	t.Helper()
+	if earlier := w.makeEarlierPut(); isEarlierVoteLost {
+		w.updateRecords(func(record *Record) { record.MergeProposal(earlier, &w.layout.Primaries[1]) }, 0, 1, 2, 3)
+	} else {
+		w.acceptEarlierPut(t, earlier, 1)
+	}
+	w.loseStripes(3)
+	w.deliverAccepts(1)
+	w.restartGroups(restarts...)
+}
+
+func TestBallotOmitsTwoRefreshesButNotTwoPuts(t *testing.T) {
 	for _, isEarlierVoteLost := range []bool{false, true} {
 		for _, restarts := range [][]int{{}, {2}, {2, 3}, {1, 2, 3}, {0, 1, 2, 3}, {3, 2, 1, 0, 3, 2, 1}} {
 			t.Run(fmt.Sprint(isEarlierVoteLost, restarts), func(t *testing.T) {
-				w := startLateWrite(t)
-				earlier := w.makeEarlierPut()
-				if isEarlierVoteLost {
-					w.updateRecords(func(record *Record) { record.MergeProposal(earlier, &w.layout.Primaries[1]) }, 0, 1, 2, 3)
-				} else {
-					w.acceptEarlierPut(t, earlier, 1)
-				}
-				w.loseStripes(3)
-				w.deliverAccepts(1)
-				w.restartGroups(restarts...)
+				w := startLateRefresh(t, false)
+				w.loseTwoWrites(t, isEarlierVoteLost, restarts)
 				require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
-				w.expectSecret(t, "the read", "first")
+				w.expectFirstVersion(t)
+
+				w = startLateWrite(t)
+				w.loseTwoWrites(t, isEarlierVoteLost, restarts)
+				w.expectUnresolvedWrite(t, &w.accept.Proposal)
 			})
 		}
 	}
 }
 
-// The first group alone accepts both puts, and returns from a snapshot between them.
+// The first group alone accepts both refreshes, and returns from a snapshot between them.
 func TestBallotOmitsARestoredVoteBelowACopyFromItsOwnGroup(t *testing.T) {
-	w := startLateWrite(t)
+	w := startLateRefresh(t, false)
 	w.acceptEarlierPut(t, w.makeEarlierPut(), 0)
 	snapshot := w.records[w.layout.GetNode(0, 0)]
 	snapshot.Promises = nil
@@ -94,12 +103,12 @@ func TestBallotOmitsARestoredVoteBelowACopyFromItsOwnGroup(t *testing.T) {
 }
 
 func TestBallotAdoptsASignedFallbackOfOneVoter(t *testing.T) {
-	w := startLateWrite(t)
+	w := startLateRefresh(t, false)
 	node := w.layout.GetNode(1, 0)
 	record := w.records[node]
 	earlier := record.Committed
 	earlier.Ballot.Proposer++
-	earlier.State.Version++
+	earlier.State.Fence++
 	record.MergeProposal(&earlier, nil)
 	w.records[node] = record
 	w.loseStripes(3)
@@ -107,7 +116,7 @@ func TestBallotAdoptsASignedFallbackOfOneVoter(t *testing.T) {
 	w.copyProposal(w.layout.Primaries[1:]...)
 	result := w.runBallot(Command{Kind: CommandFence})
 	require.True(t, result.IsChosen)
-	require.Equal(t, earlier.State.Value, result.Proposal.State.Value)
+	require.Equal(t, earlier.State, result.Proposal.State)
 }
 
 func TestUnprovedDisplacedProposalOfADonorRemovesTheFallback(t *testing.T) {
@@ -139,17 +148,13 @@ func TestBallotKeepsAChosenPutBelowALatePut(t *testing.T) {
 			w.updateRecords(func(record *Record) { *record = snapshot }, stripe)
 			w.restartGroups(stripe)
 		}
-		proposer := NewProposer(w, w.clusterMap, scenarioPath, 0, func() []Command { return nil })
-		w.runOperation(proposer)
-		require.Equal(t, earlier.State.WriteID, proposer.reported.adopted.State.WriteID, "rollbacks %v", rollbacks)
-		require.Zero(t, proposer.GetResult().Proposal, "rollbacks %v", rollbacks)
+		require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal, "rollbacks %v", rollbacks)
 	}
 }
 
-// startThreePuts has each of the first three groups accept a put of its own.
-func startThreePuts(t *testing.T) *lateWrite {
+// loseThreeWrites has each of the first three groups accept a write of its own.
+func (w *lateWrite) loseThreeWrites(t *testing.T) {
 	t.Helper()
-	w := startLateWrite(t)
 	earlier, earliest := w.makeEarlierPut(), w.makeEarlierPut()
 	earliest.Ballot.Proposer--
 	earliest.State.WriteID = makePut(4, 12).WriteID
@@ -157,26 +162,31 @@ func startThreePuts(t *testing.T) *lateWrite {
 	w.acceptEarlierPut(t, earliest, 2)
 	w.loseStripes(3)
 	w.deliverAccepts(1)
-	return w
 }
 
-func TestBallotOmitsThreePutsWithoutItems(t *testing.T) {
-	w := startThreePuts(t)
+func TestBallotOmitsThreeRefreshesWithoutItems(t *testing.T) {
+	w := startLateRefresh(t, false)
+	w.loseThreeWrites(t)
 	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
-	w.expectSecret(t, "the read", "first")
+	w.expectFirstVersion(t)
 }
 
 func TestNoneOfThreeLatePutsCommitsWithoutItems(t *testing.T) {
-	w := startThreePuts(t)
+	w := startLateWrite(t)
+	w.loseThreeWrites(t)
 	w.restartGroups(2, 3)
 	w.expectUnresolvedWrite(t, &w.accept.Proposal)
 }
 
-func TestThreePutsWithoutItemsBlockTheirPath(t *testing.T) {
-	w := startThreePuts(t)
-	w.restartGroups(0, 1)
+func TestPutOfOneGroupWithoutItemsBlocksItsPathAfterARestart(t *testing.T) {
+	w := startLateWrite(t)
+	w.loseStripes(3)
+	w.deliverAccepts(1)
+	w.restartGroups(1, 2)
 	result := w.runBallot(Command{Kind: CommandFence})
 	knownbugtest.ExpectSymptom(t, "displaced-put-without-items-blocks-path", !result.IsChosen && !result.IsPreempted, "IsChosen is %t", result.IsChosen)
+	require.EqualValues(t, 2, w.runRead().UnreadableVersion)
+	w.expectUnresolvedWrite(t, &w.accept.Proposal)
 }
 
 func TestBallotSkipsAVoteOnlyWithAWriteQuorumOfOtherPromises(t *testing.T) {

@@ -160,15 +160,24 @@ func (w *lateWrite) copyProposal(groups ...placement.GroupID) {
 	}
 }
 
-func TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable(t *testing.T) {
-	for lostCount, expected := range []string{"second", "second", "second", "first", "first"} {
+func TestLaterBallotOmitsACopyOnlyOfAnUnrecoverableRefresh(t *testing.T) {
+	for lostCount, isRecoverable := range []bool{true, true, true, false, false} {
 		for copyCount := 1; copyCount < placement.StripeCount; copyCount++ {
-			w := startLateWrite(t)
-			w.deliverAccepts(1)
-			w.loseStripes(lostCount)
-			w.copyProposal(w.layout.Primaries[placement.StripeCount-copyCount:]...)
-			require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen, "%d lost stripes, %d copies", lostCount, copyCount)
-			w.expectSecret(t, "the read", expected)
+			refresh, put := startLateRefresh(t, false), startLateWrite(t)
+			for _, w := range []*lateWrite{refresh, put} {
+				w.deliverAccepts(1)
+				w.loseStripes(lostCount)
+				w.copyProposal(w.layout.Primaries[placement.StripeCount-copyCount:]...)
+				result := w.runBallot(Command{Kind: CommandFence})
+				require.Equal(t, isRecoverable || w == refresh, result.IsChosen, "%d lost stripes, %d copies", lostCount, copyCount)
+				require.Equal(t, isRecoverable, result.Proposal.State.HasWrite(w.command.WriteID))
+			}
+			if isRecoverable {
+				put.expectSecret(t, "the read", "second")
+			} else {
+				refresh.expectFirstVersion(t)
+				put.expectUnresolvedWrite(t, &put.accept.Proposal)
+			}
 		}
 	}
 }
@@ -189,10 +198,10 @@ func TestLaterBallotWaitsForTheHoldersOfACopiedWrite(t *testing.T) {
 }
 
 func TestLaterBallotOmitsACopyAndAdoptsTheProposalThatItDisplaced(t *testing.T) {
-	w := startLateWrite(t)
+	w := startLateRefresh(t, false)
 	earlier := w.records[w.layout.GetNode(0, 0)].Committed
 	earlier.Ballot.Proposer++
-	earlier.State.Version++
+	earlier.State.Fence++
 	for node, record := range w.records {
 		record.Merge(&Record{Accepted: &earlier})
 		w.records[node] = record
@@ -202,7 +211,7 @@ func TestLaterBallotOmitsACopyAndAdoptsTheProposalThatItDisplaced(t *testing.T) 
 	w.copyProposal(w.layout.Primaries[1:]...)
 	result := w.runBallot(Command{Kind: CommandFence})
 	require.True(t, result.IsChosen)
-	require.Equal(t, earlier.State.Value, result.Proposal.State.Value)
+	require.Equal(t, earlier.State, result.Proposal.State)
 	w.expectSecret(t, "the read", "first")
 }
 

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // readUncommittedWrite has the first three groups accept the late write, and a read return it. The last three
@@ -40,13 +40,8 @@ func (w *lateWrite) replaceLostGroups(stripes ...int) {
 	w.isCutOff = func(node placement.NodeID) bool { return changed.IsRemoved(node.Group) }
 }
 
-// Only the first group has a vote, as if no other had accepted the put.
-func TestPutThatWasReadIsNotOmittedAfterTheLossOfARegion(t *testing.T) {
-	w := startLateWrite(t)
-	w.readUncommittedWrite(t)
-	w.replaceLostGroups(1, 2)
-	w.restartGroups(1, 2)
-
+func (w *lateWrite) expectRefusalUntilAPut(t *testing.T) {
+	t.Helper()
 	require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal)
 	result := w.runRead()
 	require.False(t, result.IsAnswered, "the secret is %q", result.Secret)
@@ -54,24 +49,52 @@ func TestPutThatWasReadIsNotOmittedAfterTheLossOfARegion(t *testing.T) {
 	w.expectSecret(t, "the read after the put", "third")
 }
 
-func TestPutOfOneGroupIsOmittedAfterTheLossOfOneSite(t *testing.T) {
+// Only the first group has a vote, as if no other had accepted the put.
+func TestPutThatWasReadIsNotOmittedAfterTheLossOfARegion(t *testing.T) {
 	w := startLateWrite(t)
-	w.deliverAccepts(1)
-	w.loseStripes(3)
-	w.replaceLostGroups(1)
-	w.restartGroups(1)
-	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
-	w.expectSecret(t, "the read", "first")
+	w.readUncommittedWrite(t)
+	w.replaceLostGroups(1, 2)
+	w.restartGroups(1, 2)
+	w.expectRefusalUntilAPut(t)
 }
 
 // The final records are also those of a put that one group has accepted, after two groups have restarted.
-func TestPutThatWasReadIsOmittedAfterTwoSimultaneousRollbacks(t *testing.T) {
+func TestPutThatWasReadIsNotOmittedAfterTwoSimultaneousRollbacks(t *testing.T) {
 	w := startLateWrite(t)
 	snapshot := w.readUncommittedWrite(t)
 	w.updateRecords(func(record *Record) { *record = snapshot }, 1, 2)
 	w.restartGroups(1, 2)
+	w.expectRefusalUntilAPut(t)
+}
 
-	w.runBallot(Command{Kind: CommandFence})
-	secret := string(w.runRead().Secret)
-	knownbugtest.ExpectSymptom(t, "read-put-is-omitted-after-three-losses", secret == "first", "the secret is %q", secret)
+// Three groups accept a put, and any groups a later one. Neither has items. Pairs of groups then return together
+// from random snapshots.
+func TestNoBallotRevertsAPutOfAWriteQuorumAfterSimultaneousRollbacks(t *testing.T) {
+	const seedCount, rollbackCount = 300, 2
+	for seed := range uint64(seedCount) {
+		w, random := startLateWrite(t), rand.New(rand.NewPCG(seed, 0))
+		w.updateRecords(func(record *Record) { record.Promises = nil }, 0, 1, 2, 3)
+		var history voteHistory
+		takeSnapshots := func() {
+			for stripe := range history {
+				history[stripe] = append(history[stripe], w.records[w.layout.GetNode(stripe, 0)])
+			}
+		}
+		takeSnapshots()
+		w.acceptEarlierPut(t, w.makeEarlierPut(), random.Perm(placement.StripeCount)[:placement.WriteGroupCount]...)
+		takeSnapshots()
+		w.accept.Proposal.State.Version++
+		w.acceptEarlierPut(t, &w.accept.Proposal, random.Perm(placement.StripeCount)[:1+random.IntN(2)]...)
+		w.loseStripes(placement.StripeCount)
+		for range rollbackCount {
+			takeSnapshots()
+			stripes := random.Perm(placement.StripeCount)[:2]
+			for _, stripe := range stripes {
+				snapshot := history[stripe][random.IntN(len(history[stripe]))]
+				w.updateRecords(func(record *Record) { *record = snapshot }, stripe)
+			}
+			w.restartGroups(stripes...)
+		}
+		require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal, "seed %d", seed)
+	}
 }

@@ -115,25 +115,12 @@ func (p *Proposer) isOmitted(state *State) bool {
 	})
 }
 
-// isSkipped reports whether state has an unrecoverable write that can be omitted, and no read has returned a
-// version that lower lacks.
+// isSkipped reports whether state has an unrecoverable write that can be omitted, and gives each read the result of
+// lower. Two groups can lose their votes together, so a read may have returned any other state.
 func (p *Proposer) isSkipped(state, lower *State) bool {
 	return slices.ContainsFunc(p.unrecoverableWrites, func(writeID sharing.WriteID) bool {
-		isUnread := state.IsCurrent(writeID) && !p.hasLostTwoVoters(&state.Value)
-		return (isUnread || state.hasReplacingWrite(writeID) && state.preservesValue(lower)) && p.canOmitWrite(writeID)
+		return state.hasReplacingWrite(writeID) && state.preservesValue(lower) && p.canOmitWrite(writeID)
 	})
-}
-
-// hasLostTwoVoters reports whether the map has removed two primary groups of value. A write quorum may then have
-// accepted it although only one group shows a vote.
-func (p *Proposer) hasLostTwoVoters(value *Value) bool {
-	removedCount := 0
-	for _, location := range value.Locations {
-		if p.clusterMap.HasGroup(location.PrimaryGroup) && p.clusterMap.IsRemoved(location.PrimaryGroup) {
-			removedCount++
-		}
-	}
-	return removedCount >= placement.WriteGroupCount-1
 }
 
 // getPossibleVote returns the highest proposal of the promise v that is not merely a copy.
