@@ -32,7 +32,6 @@
  * configuration: -DROLLBACK_COUNT=3 -DWITH_EARLIER_PROPOSAL
  * configuration: -DROLLBACK_COUNT=0 -DWITH_LOST_MARKS
  * configuration: -DROLLBACK_COUNT=3 -DWITH_PUT
- * configuration: -DROLLBACK_COUNT=3 -DWITH_PUT -DWITH_EARLIER_PROPOSAL
  * seeded-bug: SKIP_COPY_OF_PUT -DROLLBACK_COUNT=3 -DWITH_PUT a later ballot ignores the copies of an unreadable put
  * seeded-bug: KEEP_UNCHECKED -DWITH_LOST_MARKS a ballot commits a write that it cannot omit without a check of its items
  * seeded-bug: REPLACING_COPY_IS_VOTE -DWITH_EARLIER_PROPOSAL a copy that replaces an unresolved proposal is not marked

@@ -16,3 +16,5 @@
 **Cost.** It reopens [a blocked path](displaced-put-without-items-blocks-path.md). If one site accepts a put whose items the other three have lost, and a second site copies it or holds another such put, the path needs a put or a destroy. Its reads refuse once three sites hold such a put.
 
 **Tests.** The three in `internal/core/register/lost_voters_test.go`, each of which fails without a fix, and `SKIP_COPY_OF_PUT` in `model/late_write.pml`. The stale read was not reproduced on processes. Seven tests that expected a put to be skipped now expect that of a refresh, or the refusal and its remedy.
+
+The older entries name those tests as they were: `TestBallotOmitsTwoPutsWithoutItems`, `TestBallotOmitsThreePutsWithoutItems`, `TestThreePutsWithoutItemsBlockTheirPath` and `TestLaterBallotOmitsACopiedWriteOnlyIfItIsUnrecoverable` have been renamed.
