@@ -2,6 +2,7 @@ package refresh
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 func createNeeds(nodeCount, level int, dueCount uint32) (needs []nodeNeed) {
@@ -20,6 +22,14 @@ func createNeeds(nodeCount, level int, dueCount uint32) (needs []nodeNeed) {
 		needs = append(needs, need)
 	}
 	return needs
+}
+
+func TestFalseBacklogOfOneNodeTakesTheWholeRenewalRate(t *testing.T) {
+	const nodeCount, maxRate = 600, 500
+	r := renewal{RenewalOptions: RenewalOptions{MinSpareCount: 1, MaxSecretsPerSecond: maxRate}}
+	secretsPerSecond := r.computeRate(createNeeds(1, 0, math.MaxUint32), nodeCount)
+	knownbugtest.ExpectSymptom(t, "false-backlog-takes-the-renewal-rate", secretsPerSecond == maxRate,
+		"the rate is %v secrets per second", secretsPerSecond)
 }
 
 func TestRenewalRateFollowsTheBacklog(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // bindingsFixture compares the bindings of a replica with a map.
@@ -68,6 +69,17 @@ func (f *bindingsFixture) verifyBindings() (reopened *replica.Replica) {
 
 func (f *bindingsFixture) compactBindings() error {
 	return f.CompactBindings(func() error { return nil })
+}
+
+// saveThreeRecords closes the lease, and saves the records 0 to 2 with one binding each.
+func (f *bindingsFixture) saveThreeRecords() {
+	require.NoError(f.t, f.MergeLeases(replica.Leases{{{Number: 5}}}, 0))
+	require.NoError(f.t, f.SetClosedLease(5))
+	for _, path := range []string{"a", "b", "c"} {
+		f.overwriteSecret(path)
+		f.addBinding(path, 0, 1)
+		require.NoError(f.t, f.SaveBindings())
+	}
 }
 
 func getLogID(number byte) store.ID {
@@ -178,13 +190,7 @@ func TestBindingsThatTheStoreRefusedAreSavedLater(t *testing.T) {
 
 func TestLostRecordOfBindingsReopensTheLeaseUntilItIsRewrittenAndClosed(t *testing.T) {
 	f := newBindingsFixture(t)
-	require.NoError(t, f.MergeLeases(replica.Leases{{{Number: 5}}}, 0))
-	require.NoError(t, f.SetClosedLease(5))
-	for _, path := range []string{"a", "b", "c"} {
-		f.overwriteSecret(path)
-		f.addBinding(path, 0, 1)
-		require.NoError(t, f.SaveBindings())
-	}
+	f.saveThreeRecords()
 	require.NoError(t, f.Storage.Delete(replica.TableBindings, getLogID(1)))
 	reopened, err := replica.Open(f.Options)
 	require.NoError(t, err)
@@ -195,6 +201,21 @@ func TestLostRecordOfBindingsReopensTheLeaseUntilItIsRewrittenAndClosed(t *testi
 	require.NoError(t, reopened.SetClosedLease(5))
 	_, isClosed = f.verifyBindings().GetOwnLease()
 	require.True(t, isClosed)
+}
+
+// A scrub deletes a damaged record. Only a gap in the numbers shows that at the next start.
+func TestLossOfTheFirstOrLastRecordOfBindingsLeavesTheLeaseClosed(t *testing.T) {
+	for _, lostNumber := range []byte{0, 2} {
+		f := newBindingsFixture(t)
+		f.saveThreeRecords()
+		require.NoError(t, f.Storage.Delete(replica.TableBindings, getLogID(lostNumber)))
+		reopened, err := replica.Open(f.Options)
+		require.NoError(t, err)
+		require.Equal(t, 2, reopened.CountBindings())
+		_, isClosed := reopened.GetOwnLease()
+		knownbugtest.ExpectSymptom(t, "lost-record-of-bindings-is-not-noticed", isClosed,
+			"isClosed is %t without record %d", isClosed, lostNumber)
+	}
 }
 
 // corruptingStorage reports the record with corruptID as corrupt while it exists.
@@ -213,13 +234,7 @@ func (s corruptingStorage) Get(table store.Table, id store.ID) ([]byte, error) {
 func TestLeaseStaysOpenAcrossRestartsAfterACorruptRecordOfBindings(t *testing.T) {
 	for corruptNumber := range byte(3) {
 		f := newBindingsFixture(t)
-		require.NoError(t, f.MergeLeases(replica.Leases{{{Number: 5}}}, 0))
-		require.NoError(t, f.SetClosedLease(5))
-		for _, path := range []string{"a", "b", "c"} {
-			f.overwriteSecret(path)
-			f.addBinding(path, 0, 1)
-			require.NoError(t, f.SaveBindings())
-		}
+		f.saveThreeRecords()
 		options := f.Options
 		options.Storage = corruptingStorage{f.Storage, getLogID(corruptNumber)}
 		for startIndex := range 3 {
