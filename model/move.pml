@@ -13,13 +13,15 @@
  *   3. If ballot 2 has one, every read quorum of every version reports its promise.
  *
  * With ITEMS it checks the locations of 2 stripes of one write in 4 sites. The operator
- * and each site act on any chosen state, and the operator chooses any target.
+ * and each site act on any chosen state, and the operator chooses any target. It can
+ * postpone a move without limit. DRAINED_SITE drains and removes that site meanwhile.
  *   4. No site receives both stripes.
- *   5. The holder that the latest state names has its stripe.
+ *   5. The holder that the latest state names has its stripe, and is not removed.
  *
  * configuration: -DSECOND_SOURCE=4
  * configuration: -DSECOND_SOURCE=1
- * configuration: -DITEMS
+ * configuration: -DITEMS -DDRAINED_SITE=0
+ * configuration: -DITEMS -DDRAINED_SITE=2
  * seeded-bug: SKIP_INHERITANCE a group votes as soon as it has the map
  * seeded-bug: TOO_FEW_DONORS an inheritance ends one donor early
  * seeded-bug: DONOR_WITH_OLD_MAP a donor need not have installed the new map
@@ -31,6 +33,8 @@
  * seeded-bug: MOVE_WITHOUT_COMPARISON -DITEMS a move applies although the locations have changed
  * seeded-bug: END_ANY_HANDOFF -DITEMS a copy in a former target ends the handoff
  * seeded-bug: ERASE_UNNAMED_ITEM -DITEMS a site erases an item that it received before it has learned the move
+ * seeded-bug: REMOVE_WITH_POSTPONED_MOVE -DITEMS a drain ends although a postponed secret has items in the site
+ * seeded-bug: COPY_TO_DRAINING_SITE -DITEMS -DDRAINED_SITE=2 a draining site takes the late copy of a postponed move
  */
 
 #define BIT(index) (1 << (index))
@@ -185,6 +189,23 @@ byte latest;
 byte known[SITE_COUNT];
 /* By stripe, sets of sites. copied holds those that acknowledged a copy. */
 byte received[2], stored[2], copied[2];
+/* is_drained is true once the operator has found no item in the draining site. */
+bool is_draining, is_drained;
+
+#ifndef DRAINED_SITE
+#define DRAINED_SITE 0
+#endif
+/* removeDrainedGroups */
+#ifdef REMOVE_WITH_POSTPONED_MOVE
+#define MAY_REMOVE true
+#else
+#define MAY_REMOVE (!CONTAINS(stored[0] | stored[1], DRAINED_SITE))
+#endif
+#ifdef COPY_TO_DRAINING_SITE
+#define TAKES_COPY(site) true
+#else
+#define TAKES_COPY(site) (site != DRAINED_SITE || !is_draining)
+#endif
 
 #define NAMES(k, s, site) (states[k].primary[s] == site || states[k].holder[s] == site)
 #define IS_HANDED_OFF(k, s) (states[k].primary[s] != states[k].holder[s])
@@ -247,7 +268,8 @@ active proctype run_items() {
 			:: else
 			fi
 		/* serveReturn, by the sender's own state. Local repair can fill a home that has any state. */
-		:: d_step { CONTAINS(stored[s], site) && states[known[site]].holder[s] == site && IS_HANDED_OFF(known[site], s) ->
+		:: d_step { CONTAINS(stored[s], site) && states[known[site]].holder[s] == site && IS_HANDED_OFF(known[site], s) &&
+			TAKES_COPY(states[known[site]].primary[s]) ->
 			target = states[known[site]].primary[s];
 			received[s] = received[s] | BIT(target);
 			stored[s] = stored[s] | BIT(target); copied[s] = copied[s] | BIT(target)
@@ -260,8 +282,10 @@ active proctype run_items() {
 		:: d_step { s == 0 && known[site] < latest -> known[site]++ }
 		:: d_step { s == 1 && known[site] < latest -> known[site] = latest }
 		:: d_step { CONTAINS(stored[s], site) && IS_OBSOLETE(known[site], s, site) -> stored[s] = stored[s] & ~BIT(site) }
+		:: d_step { s == 0 && site == DRAINED_SITE -> is_drained = is_drained || is_draining && MAY_REMOVE; is_draining = true }
 		:: else
 		fi;
+		assert(!is_drained || states[latest].holder[0] != DRAINED_SITE && states[latest].holder[1] != DRAINED_SITE);
 		assert((received[0] & received[1]) == 0);
 		assert(CONTAINS(stored[0], states[latest].holder[0]) && CONTAINS(stored[1], states[latest].holder[1]));
 		s = 0; site = 0; k = 0; target = 0
