@@ -212,7 +212,8 @@ func addBlockingVersion(err error, path string, result *coordinator.RetryResult)
 		return err
 	}
 	return fmt.Errorf("%w: an unfinished refresh of version %d of %q has lost its items; "+
-		"save that version, which may still be readable, and then destroy it", err, result.BlockingVersion, path)
+		"save that version, which may still be readable, and then destroy only that version",
+		err, result.BlockingVersion, path)
 }
 
 func newWriteMetadata(result *register.WriterResult, createdAt register.Timestamp) Metadata {

@@ -21,6 +21,8 @@ The first analysis held that a promise names only the latest committed write, so
 
 **Cost.** The path refuses writes until that version is destroyed, is evicted or expires. The error names the version, which stays readable meanwhile. For the latest version the remedy now takes a destroy before the put. A client that may not read the path leaves the decision to a delegate, and its error names no cause. So does a ballot whose promises hold only copies of a state that also has an unfinished put: a read may have returned that put, so the copies are not skipped.
 
+A model tester found that two lost writes in one unfinished state, such as a put above the refresh, defeat each single remedy. A put healed that case before, by losing the old version. One destroy of both versions ends it, and their values must then come from the disks.
+
 **Tests.** `internal/core/register/lost_refresh_test.go`, `sim.TestLostRefreshKeepsItsVersionUntilADestroy` with two mutations, and `model/lost_refresh.pml`. The scripted acceptors of the register's tests reported no committed state in the reply to a store, unlike a node; they now do.
 
 **On processes.** The script of the other entry lost a refresh of the latest version in a cluster of 40 nodes. Version 1 stayed readable, and `destroy`, `put --cas 1` and `status` then succeeded. In the first run the puts ended as indeterminate without the cause, because only a writer's own ballot reported it, and that had presumably been rejected for another promise. The writer's own delegate now reports it too.

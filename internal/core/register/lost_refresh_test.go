@@ -164,6 +164,24 @@ func TestBallotKeepsTheCopyOfAReadablePutAboveALostRefresh(t *testing.T) {
 	w.expectSecret(t, "the read", "third")
 }
 
+func TestOneDestroyEndsSeveralLostWrites(t *testing.T) {
+	for _, isRefresh := range []bool{false, true} {
+		w, second := startLateRefresh(t, isRefresh), makeRetainingPut(7, 21)
+		if second.Locations = w.command.Locations; isRefresh {
+			second.Kind, second.PreviousWriteID = CommandRefresh, makePut(3, 0).WriteID
+		}
+		require.Equal(t, Outcome{StatusApplied, 2}, w.accept.Proposal.State.Apply(&second))
+		w.loseAcceptedWrite(2)
+		for version := uint64(1); version <= 2; version++ {
+			require.Zero(t, w.runBallot(makeDestroy(10+version, version)).Proposal, "version %d", version)
+		}
+		destroy := makeDestroy(20, 1)
+		destroy.Versions = []uint64{1, 2}
+		require.True(t, w.runBallot(destroy).IsChosen, "isRefresh is %t", isRefresh)
+		require.Equal(t, Outcome{StatusApplied, 3}, w.writeSecret(t, makeRetainingPut(21, 40), "fourth"))
+	}
+}
+
 func TestBallotThatPausesAfterItsCheckCommitsNoLostRetainedRefresh(t *testing.T) {
 	w := startLateRefresh(t, true)
 	w.deliverAccepts(placement.StripeCount)
