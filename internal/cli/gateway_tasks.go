@@ -55,7 +55,8 @@ func (g *gatewayTasks) runTasks(ctx context.Context, opened *coordinator.Coordin
 func (g *gatewayTasks) startTasks(ctx context.Context, vault *client.Client, logger *slog.Logger) (stopTasks func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	stopWorker := delegation.StartYieldingWorker(embedded.GetCoordinator(vault))
+	limiter := embedded.ExtendClient(vault).GetLimiter()
+	stopWorker := delegation.StartYieldingWorker(embedded.GetCoordinator(vault), limiter.IsIdle)
 	g.renewal.IsOverloaded = vault.IsOverloaded
 	tasks.Go(func() { cobra.CheckErr(g.runTasks(ctx, embedded.GetCoordinator(vault), logger)) })
 	return func() {

@@ -61,7 +61,7 @@ func newRenewSparesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			stopWorker := delegation.StartYieldingWorker(opened)
+			stopWorker := delegation.StartYieldingWorker(opened, nil)
 			err = tasks.runTasks(command.Context(), opened, logger)
 			stopWorker()
 			return errors.Join(err, opened.Close())

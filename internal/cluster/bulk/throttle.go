@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	maxAmbientFactor = 15
 	// Each measurement moves the ambient delay by 1/ambientDivisor of their difference.
 	ambientDivisor = 16
+	// A queue delays standingRoundCount measurements in a row, and jitter rarely does.
+	standingRoundCount = 3
 	// Each measurement multiplies the slot count by one of these. startFactor applies until the first decrease.
 	startFactor    = 2
 	increaseFactor = 1.1
@@ -45,6 +48,9 @@ type Limits struct {
 	// MaxQueueingDelay is the delay that the job may add to the calls of any group. Above it, the job lowers its
 	// concurrency, and so takes only the capacity that clients leave. With 0 it never yields.
 	MaxQueueingDelay time.Duration
+	// IsProcessIdle, if not nil, reports that this process serves no client. The job then yields only to a standing
+	// queue. Otherwise it also yields to single delayed measurements, which are the clients' tail latency.
+	IsProcessIdle func() bool
 }
 
 // Validate returns an error if a field is out of range.
@@ -74,6 +80,8 @@ type Throttle struct {
 	wasFull      bool
 	hasDecreased bool
 	ambientDelay time.Duration
+	// recentDelays holds the latest measurements, the newest first.
+	recentDelays [standingRoundCount]time.Duration
 }
 
 // NewThrottle returns a throttle that never yields. limits must be valid. See also [StartThrottle].
@@ -172,8 +180,13 @@ func (t *Throttle) isBusy() bool {
 
 // applyQueueingDelay adjusts the slot count to one measurement.
 func (t *Throttle) applyQueueingDelay(delay time.Duration) {
+	isProcessIdle := t.limits.IsProcessIdle != nil && t.limits.IsProcessIdle()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	copy(t.recentDelays[1:], t.recentDelays[:])
+	if t.recentDelays[0] = delay; isProcessIdle {
+		delay = slices.Min(t.recentDelays[:])
+	}
 	maxAmbientDelay := maxAmbientFactor * t.limits.MaxQueueingDelay / ambientFactor
 	if delay < t.ambientDelay || t.runningCount <= int(t.getMinSlotCount()) {
 		t.ambientDelay = min(t.ambientDelay+(delay-t.ambientDelay)/ambientDivisor, maxAmbientDelay)

@@ -45,8 +45,11 @@ type poller struct {
 func StartWorker(opened *coordinator.Coordinator) (stop func()) { return startWorker(opened, nil) }
 
 // StartYieldingWorker is [StartWorker], but ends handoffs only as fast as the cluster's calls do not queue.
-func StartYieldingWorker(opened *coordinator.Coordinator) (stop func()) {
-	limits := bulk.Limits{Concurrency: maxReturnCount, MaxQueueingDelay: bulk.DefaultMaxQueueingDelay}
+// isProcessIdle is [bulk.Limits.IsProcessIdle], and may be nil.
+func StartYieldingWorker(opened *coordinator.Coordinator, isProcessIdle func() bool) (stop func()) {
+	limits := bulk.Limits{
+		Concurrency: maxReturnCount, MaxQueueingDelay: bulk.DefaultMaxQueueingDelay, IsProcessIdle: isProcessIdle,
+	}
 	returns, stopThrottle := bulk.StartThrottle(opened, limits)
 	stopWorker := startWorker(opened, returns)
 	return func() {
