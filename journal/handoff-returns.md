@@ -42,3 +42,59 @@ one run each. The host withheld much CPU time, and far more in the second run, w
 |`3353e12`|289|338|63, 1,600, 569|
 
 No request failed, and no answer was wrong. The comparison needs three runs each without steal time.
+
+## A backlog on many machines
+
+On 48 virtual machines (120 nodes, 12 gateways, 8 million secrets, `55ce7038`), a closed-loop preload beside 25 to 39% steal time left
+840,000 stripes handed off and 209,000 without a spare. With no client, 200 to 300 stripes a second returned, on half-idle machines.
+
+**The returns waited for the throttle.** In a gateway's execution trace of about 2 s, ballots ran for 11.5 s in all and waited 24.6 s for a
+slot. That is 5 or 6 slots of 256, and the floor is 4. The floor gives 12 × 4 / 0.24 s = 200 a second. The owners' steps only follow that rate.
+
+In 25 probe rounds of two traces under client load, the median group was 1 to 3 ms late, and the highest group 2 to 38 ms. The slot count
+falls if over a quarter of the rounds exceed the limit. The ambient delay should cover such jitter, but above the floor it only decreases, and
+so tends to the minimum. The earlier test of jitter used 4 to 11 ms, which has no tail. Replayed in random order, those rounds give a mean of 24
+slots, not 5, so the replay lacks something: probably their correlation, or the delay that the job itself adds.
+
+**Renewal ran at its designed rate,** the peak backlog in 10 minutes: 209,000 / 600 s = 350 a second. It does not use the throttle, and
+falls to a tenth only above 100 ms of congestion, so it does not yield to the read p99.
+
+One library client on a machine of its own shows the cost of both, once each, beside 4,800 operations a second:
+
+|Background work|Read p50/p99, ms|
+|-|-|
+|370 refreshes and 200 returns a second; the load uses the gateways|32/70|
+|None; the load uses the library|30/52|
+
+The p99 through a gateway did not follow its own share of that work: 95 ms at 3,500 background packets a second, and 87 at 14,300, in different
+sites. The gateway's CPU profile is flat, with 33% in system calls. A wrong guess was that the dealers' own CPU time delayed their reads.
+
+|Option|Result|
+|-|-|
+|**A gateway without clients takes the least of its last 3 measurements**|Built. In the replay, 230 slots instead of 24, and 45 where a queue starts at 50|
+|That filter, or an unbiased ambient delay, in every gateway|Not built. The spikes are the clients' p99, which is too high already at the floor|
+|Without clients, tolerate the maximum of 32 ms|Not built. A gateway cannot see library clients, or those of other gateways|
+|Idle means no operation at all|Wrong, found by reading: a gateway can read its earlier token table each second. Up to 3 operations in 0.5 s are idle|
+|Renewal shares the throttle|Not built. Its floor is about 13 refreshes a second for each gateway, and a node's backlog has one gateway. The largest group's 87,000 stripes would take about 11 minutes with 10 gateways, and 2 hours with one. The loss figures assume 20 minutes. Returns would also fill the queue ahead of it|
+|A throttle for each primary group|Not built. Writers hand off the stripes of the slow groups, so those would be throttled all the same|
+|Start 16 or 32 renewals together|Not built, for lack of a measurement of the bursts' effect on reads. It saved [23 to 42%](bulk-jobs.md#profiles) of the nodes' time in a bulk refresh|
+
+`scripts/idle-return-benchmark BINARY DIRECTORY 30000 1000`, 120 nodes on 32 vCPUs, 10,000 handoffs, three alternating runs with 3 to 12 CPU-s of steal:
+
+|Gateways without clients|Before|After (`263400be`)|
+|-|-|-|
+|Stripes a second, no client|459, 447, 414|716, 700, 643|
+|Stripes a second, beside 1,000 library reads a second|477, 522, 685|537, 794, 804|
+|Read p99 of those clients, ms|93.7, 95.5, 93.9|94.3, 87.6, 93.2|
+
+The 700 covers only 2 s, because the backlog ended. The ranges of the second row overlap. No answer was wrong. The script takes no p99 without
+returns, and the change has not run on the virtual machines.
+
+### What stands in the way
+
+The target at this size is 1,333 stripes a second. At 16.6 ms each, that is 22 of 32 cores, before any client. On the virtual machines, 570
+background operations a second left the machines with 5 nodes 39 to 73% idle, with up to 30% steal. Each has over 200 messages, and at these rates nearly each message
+has its own packet. So no throttle reaches the target and keeps the read p99. That needs one ballot for many keys, which is a new protocol.
+
+Some refreshes failed with `group N has N of the N items of stripe N`. The cause was not established. A return that ends between the dealer's
+reading of the record and of the items would give that error, and such a secret is listed again after 4 s.
