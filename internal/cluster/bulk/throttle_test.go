@@ -54,8 +54,16 @@ func TestThrottleTakesTheCapacityThatClientsLeave(t *testing.T) {
 				},
 			}, Options{Throttle: throttle})
 		}()
-		for _, step := range []struct{ clientLoad, minLoad, maxLoad int64 }{
-			{0, 140, 230}, {150, 35, 60}, {300, concurrency / minSlotDivisor, concurrency / minSlotDivisor}, {0, 140, 230},
+		// Each pair has a lower and an upper bound: quartiles for half of the samples, and extremes for all.
+		const minSlotCount = concurrency / minSlotDivisor
+		for _, step := range []struct {
+			clientLoad          int64
+			quartiles, extremes [2]int64
+		}{
+			{0, [2]int64{140, 230}, [2]int64{140, 240}},
+			{150, [2]int64{35, 60}, [2]int64{20, 70}},
+			{300, [2]int64{minSlotCount, minSlotCount}, [2]int64{minSlotCount / 2, minSlotCount}},
+			{0, [2]int64{140, 230}, [2]int64{140, 240}},
 		} {
 			clientLoad.Store(step.clientLoad)
 			time.Sleep(10 * time.Second)
@@ -68,8 +76,10 @@ func TestThrottleTakesTheCapacityThatClientsLeave(t *testing.T) {
 			}
 			slices.Sort(loads)
 			lowerQuartile, upperQuartile := loads[len(loads)/4], loads[len(loads)*3/4]
-			require.GreaterOrEqual(t, lowerQuartile, step.minLoad, "client load %d", step.clientLoad)
-			require.LessOrEqual(t, upperQuartile, step.maxLoad, "client load %d", step.clientLoad)
+			require.GreaterOrEqual(t, lowerQuartile, step.quartiles[0], "client load %d", step.clientLoad)
+			require.LessOrEqual(t, upperQuartile, step.quartiles[1], "client load %d", step.clientLoad)
+			require.GreaterOrEqual(t, slices.Min(loads), step.extremes[0], "client load %d", step.clientLoad)
+			require.LessOrEqual(t, slices.Max(loads), step.extremes[1], "client load %d", step.clientLoad)
 		}
 		cancel()
 		<-isFinished
