@@ -124,7 +124,7 @@ func TestPlanTerm(t *testing.T) {
 		return Observation{DownSites: sites, FailedSites: sites, AbsentSites: sites, AreAllGroupsUp: sites == 0}
 	}
 	closed, active := newState(clusterMap, 1, PhaseClosed, 0), newState(clusterMap, 2, PhaseActive, twoOfA)
-	announcing := *newState(clusterMap, 2, PhaseAnnouncing, 0)
+	announcing, arming := newState(clusterMap, 2, PhaseAnnouncing, 0), newState(clusterMap, 2, PhaseArming, 0)
 	testCases := []struct {
 		name     string
 		state    *State
@@ -133,7 +133,8 @@ func TestPlanTerm(t *testing.T) {
 	}{
 		{"a new cluster", new(State), observeFailure(0), "announcing 0 0"},
 		{"a new cluster without a site", new(State), observeFailure(1), ""},
-		{"a failed region during a change of the topology", &announcing, observeFailure(regionA), ""},
+		{"a failed region during an announcement", announcing, observeFailure(regionA), ""},
+		{"a failed region during the arming", arming, observeFailure(regionA), ""},
 		{"one failed site", closed, observeFailure(1), ""},
 		{"a brief outage", closed, Observation{DownSites: regionA, AbsentSites: regionA}, ""},
 		{"a failed region", closed, observeFailure(regionA), "opening 111 0"},
