@@ -7,16 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// checkFixedSeed requires that seed itself advances expectedCounter, for which checkSeeds would try further seeds.
+func checkFixedSeed(t *testing.T, seed uint64, expectedCounter counter) {
+	t.Helper()
+	result := runSeed(runOptions{seed: seed})
+	require.NoError(t, result.violation, "seed %d", seed)
+	require.Positive(t, result.counters[expectedCounter], "seed %d had no %s", seed, expectedCounter)
+}
+
 // The operator blocks all map exchanges for more than a minute, so the workers keep map 0.
 func TestOperatorFinishesWithoutMapExchanges(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 4100903, 1, counterMaps)
+	checkFixedSeed(t, 4100903, counterMaps)
 }
 
 // Only the group that answers last holds an abandoned item, and the clocks of the workers are behind its birth.
 func TestObsoleteItemOfTheFarthestGroupIsErased(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, 4104371, 1, counterMaps)
+	checkFixedSeed(t, 4104371, counterMaps)
 }
 
 func TestCheckerLimitsEachStepOfTheOperator(t *testing.T) {
