@@ -150,6 +150,10 @@ func (s *snapshot) countMissingItems(writeCount int) int {
 	return count
 }
 
+func (d *driver) hasExactItemCount(current *snapshot) bool {
+	return current.countMissingItems(d.SecretCount*d.VersionCount) == 0
+}
+
 // restartFromSeeds removes the effects of earlier runs: used spares, garbage and peak memory.
 func (d *driver) restartFromSeeds(ctx context.Context) error {
 	if _, err := d.applyAction(ctx, placement.AllMembers, actionRestore); err != nil {
@@ -177,8 +181,7 @@ func (d *driver) repairOntoSpares(ctx context.Context) error {
 	if _, err := d.applyAction(ctx, placement.MemberSet(0).Add(failingMember), actionKill); err != nil {
 		return err
 	}
-	hasAllItems := func(current *snapshot) bool { return current.countMissingItems(d.SecretCount*d.VersionCount) == 0 }
-	_, err := d.waitUntilHealthy(ctx, placement.AllMembers.Remove(failingMember), hasAllItems)
+	_, err := d.waitUntilHealthy(ctx, placement.AllMembers.Remove(failingMember), d.hasExactItemCount)
 	return err
 }
 
@@ -210,12 +213,13 @@ func (d *driver) runScenario(ctx context.Context, scenario Scenario) (Result, er
 	if failureCount := result.QuietWrites.FailureCount + result.Writes.FailureCount; failureCount > 0 {
 		return result, fmt.Errorf("%d writes did not commit within %v, expected none", failureCount, writeTimeout)
 	}
-	// Once the superseded items are erased, the count checks the nodes' report of their health.
-	hasAllItems := func(current *snapshot) bool {
-		surplusCount := -int64(current.countMissingItems(d.SecretCount * d.VersionCount))
-		return surplusCount >= 0 && surplusCount <= load.unreferencedItemCount.Load()
+	rewriteContext, cancel := context.WithTimeout(ctx, d.Timeout)
+	defer cancel()
+	if err := load.supersedeSurplusItems(rewriteContext); err != nil {
+		return result, err
 	}
-	settled, err := d.waitUntilHealthy(ctx, members, hasAllItems)
+	// Once the superseded items are erased, the count checks the nodes' report of their health.
+	settled, err := d.waitUntilHealthy(ctx, members, d.hasExactItemCount)
 	if err != nil {
 		return result, err
 	}

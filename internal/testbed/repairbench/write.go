@@ -2,6 +2,8 @@ package repairbench
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,12 +47,39 @@ func (l *loadGenerator) writeSecret(ctx context.Context, s *secret, state *regis
 		isCommitted = w.runAttempt(ctx, timeout)
 		*state = w.proposal.State
 		if !isCommitted {
-			l.unreferencedItemCount.Add(placement.SlotsPerStripe)
+			l.recordSurplus(s)
 		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.writes.addSample(scheduledAt, time.Since(scheduledAt), isCommitted)
+}
+
+func (l *loadGenerator) recordSurplus(s *secret) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.surplusSecrets[s.index] = true
+}
+
+// supersedeSurplusItems replaces every version of the surplusSecrets, so that the nodes erase their surplus
+// items. The load must have ended.
+func (l *loadGenerator) supersedeSurplusItems(ctx context.Context) error {
+	for len(l.surplusSecrets) > 0 && ctx.Err() == nil {
+		indexes := slices.Collect(maps.Keys(l.surplusSecrets))
+		clear(l.surplusSecrets)
+		for _, index := range indexes {
+			s := l.getSecret(index)
+			state, _ := l.acquireSecret(s)
+			for range l.VersionCount {
+				l.writeSecret(ctx, s, &state, time.Now())
+			}
+			l.releaseSecret(s, &state)
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("rewriting the secrets with surplus items: %w", err)
+	}
+	return nil
 }
 
 // runAttempt writes as a client does: it stores 7 items with a prepare, sends the signed accept to
@@ -90,7 +119,7 @@ func (w *stripeWrite) storeItems(ctx context.Context) (isStored bool) {
 				continue
 			}
 			if w.holders[slot] != failingMember || w.isReachable(getNodeID(failingMember)) {
-				w.unreferencedItemCount.Add(1)
+				w.recordSurplus(w.secret)
 			}
 			w.holders[slot] = w.chooseHolder(spares, slot)
 		}
