@@ -111,7 +111,7 @@ func TestPageShowsEachStateInABrowser(t *testing.T) {
 		scenario.ApplyFault(c)
 		m.repairs, m.backlogs = repairTracker{}, backlogTracker{}
 		pollTestCluster(m, c, c.CreatedAt)
-		browsertest.Evaluate[bool](page, `refreshOnce(); true`)
+		refreshPage(page)
 		page.WaitUntil(fmt.Sprintf(`state.innerText == %q && verdict.innerText.includes(%q) &&
 			document.body.innerText.includes(%q)`,
 			scenario.ExpectedState, scenario.ExpectedService, scenario.ExpectedText))
@@ -140,4 +140,58 @@ func TestPageShowsEachStateInABrowser(t *testing.T) {
 	}
 	require.Empty(t, expectedCards, "cards without a scenario")
 	require.Empty(t, page.ListErrors())
+}
+
+// refreshPage returns once page shows the latest poll.
+func refreshPage(page *browsertest.Page) {
+	browsertest.Evaluate[bool](page, `window.isRefreshed = false; refreshOnce().then(() => isRefreshed = true); true`)
+	page.WaitUntil(`isRefreshed && stale.hidden`)
+}
+
+// openHealthyPage returns a monitor of c, and its page.
+func openHealthyPage(t *testing.T, c *statustest.Cluster) (*Monitor, *browsertest.Page) {
+	m, token := newTestMonitor(t, c)
+	server := httptest.NewTLSServer(m.NewHandler())
+	t.Cleanup(server.Close)
+	page := browsertest.OpenPage(t, strings.Replace(server.URL, "://", "://operator:"+token+"@", 1))
+	page.WaitUntil(`state.innerText == "Healthy"`)
+	return m, page
+}
+
+func TestHealthyPageDoesNotFlickerInABrowser(t *testing.T) {
+	c := statustest.NewCluster(t, 5, 1)
+	m, page := openHealthyPage(t, c)
+	browsertest.Evaluate[bool](page, `window.shownStates = new Set([state.innerText]);
+		new MutationObserver(() => shownStates.add(state.innerText)).observe(document.body,
+			{subtree: true, childList: true, characterData: true}); true`)
+	listShownStates := func() []string { return browsertest.Evaluate[[]string](page, `[...shownStates]`) }
+	now := m.getSnapshot().polledAt
+	// Writes leave one late item in every second poll, for longer than transientBacklogDuration in total.
+	for pollIndex := range uint64(2 * transientBacklogDuration / DefaultInterval) {
+		now = now.Add(DefaultInterval)
+		c.SetBacklog(1, pollIndex/2, pollIndex%2)
+		pollTestCluster(m, c, now)
+		refreshPage(page)
+	}
+	require.Equal(t, []string{"Healthy"}, listShownStates())
+
+	c.SetBacklog(1, 100, 1)
+	pollTestCluster(m, c, now.Add(transientBacklogDuration))
+	refreshPage(page)
+	require.Equal(t, []string{"Healthy", "Repairing"}, listShownStates())
+}
+
+func TestCountdownOfABlockedRepairDisappearsInABrowser(t *testing.T) {
+	c := statustest.NewCluster(t, 5, 1)
+	m, page := openHealthyPage(t, c)
+	now := m.getSnapshot().polledAt.Add(10 * time.Second)
+	c.RemoveNode(1, 3)
+	c.SetBacklog(1, 500, 500)
+	pollTestCluster(m, c, now)
+	page.WaitUntil(`repair.innerText.includes("remaining")`)
+
+	c.Nodes[1][0].AwaitingReplacementCount = 1
+	pollTestCluster(m, c, now.Add(time.Second))
+	page.WaitUntil(`repair.innerText.includes("Blocked")`)
+	require.NotContains(t, browsertest.Evaluate[string](page, `document.body.innerText`), "remaining")
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
+const stateSecretCount = 40
+
 // stateCheck compares the first line of `status` and of the page with the results of real requests.
 type stateCheck struct {
 	*monitoredCluster
@@ -65,6 +67,26 @@ func (c stateCheck) verifyState(expected status.State, problem string, isReadabl
 	}
 }
 
+// verifyPartialOutage requires that the page reports the loss of 3 of 5 sites, in which only some gets succeed.
+func (c stateCheck) verifyPartialOutage() {
+	c.t.Helper()
+	c.waitForService("some reads and all writes fail", func(service *status.Service) bool {
+		return *service.ReadableFraction > 0 && *service.ReadableFraction < 1 && *service.WritableFraction == 0
+	})
+	c.page.WaitUntil(`verdict.classList.contains("critical") && service.innerText.includes("Reads fail for") &&
+		service.innerText.includes("Writes fail.")`)
+	require.NotEqual(c.t, exitSuccess, c.runCommand([]byte("value"), "put", "probe", "--timeout", "2s").exitCode)
+	hasExitCode, index := map[int]bool{}, 0
+	waitUntil(c.t, "one get succeeds, and one is refused", func() error {
+		index = (index + 1) % stateSecretCount
+		hasExitCode[c.runCommand(nil, "get", fmt.Sprintf("confidential/%d", index), "--timeout", "2s").exitCode] = true
+		if !hasExitCode[exitSuccess] || !hasExitCode[exitUnavailable] {
+			return fmt.Errorf("the exit codes are %v", hasExitCode)
+		}
+		return nil
+	})
+}
+
 func (c stateCheck) killMapServer(index int) {
 	firstLine, _, _ := strings.Cut(readText(c.t, c.directory, "run", fmt.Sprintf("map-%d.pid", index)), "\n")
 	processID, err := strconv.Atoi(firstLine)
@@ -79,7 +101,7 @@ func TestStatusStatesMatchRealRequestsAndAudits(t *testing.T) {
 	c.page = browsertest.OpenPage(t, c.formatURL(c.monitorAddress, "/"))
 	records := filepath.Join(t.TempDir(), "secrets.jsonl")
 	var text strings.Builder
-	for index := range 40 {
+	for index := range stateSecretCount {
 		fmt.Fprintf(&text, `{"path": "confidential/%d", "value": "secret"}`+"\n", index)
 	}
 	require.NoError(t, os.WriteFile(records, []byte(text.String()), 0o600))
@@ -121,6 +143,7 @@ func TestStatusStatesMatchRealRequestsAndAudits(t *testing.T) {
 	c.expectExitCode(exitSuccess, "dev", "kill", "site:3")
 	c.verifyState(status.StateWritesFailing, "site-3: all 10 nodes", true, false)
 	c.expectExitCode(exitSuccess, "dev", "kill", "site:2")
+	c.verifyPartialOutage()
 	c.expectExitCode(exitSuccess, "dev", "kill", "site:1")
 	c.verifyState(status.StateDown, "site-1: all 10 nodes", false, false)
 	c.expectExitCode(exitSuccess, "dev", "up")
