@@ -190,11 +190,32 @@ func TestPutOfOneGroupWithoutItemsBlocksItsPathAfterARestart(t *testing.T) {
 }
 
 func TestBallotSkipsAVoteOnlyWithAWriteQuorumOfOtherPromises(t *testing.T) {
-	w := startLateWrite(t)
+	w := startLateRefresh(t, false)
 	w.loseStripes(3)
 	w.deliverAccepts(1)
 	w.isLost = func(node placement.NodeID, request protocol.Request) bool {
 		return node.Group == w.layout.Primaries[3] && request.GetType() == protocol.TypePrepare
 	}
 	require.False(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
+}
+
+// Three groups choose a fence, and the first of them then accepts the late refresh.
+func TestBallotKeepsAChosenFenceBelowALostRefresh(t *testing.T) {
+	for _, rollbacks := range [][]int{{}, {1}, {1, 2}, {2, 1, 0}, {3, 2, 1}} {
+		w := startLateRefresh(t, false)
+		snapshot := w.records[w.layout.GetNode(0, 0)]
+		snapshot.Promises = nil
+		earlier := snapshot.Committed
+		earlier.Ballot.Proposer++
+		earlier.State.Fence++
+		w.accept.Proposal.State.Fence++
+		w.acceptEarlierPut(t, &earlier, 0, 1, 2)
+		w.loseStripes(3)
+		w.deliverAccepts(1)
+		for _, stripe := range rollbacks {
+			w.updateRecords(func(record *Record) { *record = snapshot }, stripe)
+			w.restartGroups(stripe)
+		}
+		require.Equal(t, earlier.State, w.runBallot(Command{Kind: CommandFence}).Proposal.State, "rollbacks %v", rollbacks)
+	}
 }

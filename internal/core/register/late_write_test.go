@@ -249,3 +249,17 @@ func TestFalseVoteOfASecondGroupCommitsNoCopyWithoutItems(t *testing.T) {
 	w.updateRecords(func(record *Record) { record.MergeProposal(&w.accept.Proposal, &w.layout.Primaries[1]) }, 2, 3)
 	w.expectUnresolvedWrite(t, &w.accept.Proposal)
 }
+
+// The silent holders may have 4 of the 8 shares, and the dealer may have committed the refresh.
+func TestLaterBallotWaitsForTheHoldersOfACopiedRefresh(t *testing.T) {
+	w := startLateRefresh(t, false)
+	w.deliverAccepts(1)
+	w.loseStripes(2)
+	w.copyProposal(w.layout.Primaries[2:]...)
+	w.isLost = func(node placement.NodeID, request protocol.Request) bool {
+		return node.Group == w.layout.Primaries[1] && request.GetType() == protocol.TypeCheckItem
+	}
+	require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal)
+	w.isLost = nil
+	require.True(t, w.runBallot(Command{Kind: CommandFence}).Proposal.State.HasWrite(w.command.WriteID))
+}
