@@ -32,9 +32,11 @@ func requireClaims(r *record, v *verdict, names ...string) {
 	}
 }
 
-func requireAuditedPuts(r *record, v *verdict) {
-	if putCount := countOperations(r, operation.isAcknowledgedPut); r.Audit.History.Writes < putCount {
-		v.addViolation("the audit covers %d writes, but %d puts were acknowledged", r.Audit.History.Writes, putCount)
+// requireAuditedPuts requires report to cover as many writes as puts were acknowledged before endTime.
+func requireAuditedPuts(r *record, v *verdict, report auditReport, endTime time.Duration) {
+	putCount := countOperations(r, func(o operation) bool { return o.isAcknowledgedPut() && o.End < endTime })
+	if report.History.Writes < putCount {
+		v.addViolation("the audit covers %d writes, but %d puts were acknowledged", report.History.Writes, putCount)
 	}
 }
 

@@ -57,7 +57,7 @@ func checkValues(r *record, v *verdict) {
 	}
 	v.addEvidence(countOperations(r, operation.hasReturnedValue), "values compared")
 	v.addEvidence(countOperations(r, func(o operation) bool {
-		_, isInFault := findWindow(r, o, faultRackLost, faultGroupSplit, faultRegionIsolated)
+		_, isInFault := findWindow(r, o, faultRackLost, faultGroupSplit, faultRegionIsolated, faultJoins)
 		return isInFault && o.isAcknowledgedPut() && o.Version > 1
 	}), "rewrites during repair or a partition")
 }

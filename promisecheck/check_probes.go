@@ -18,7 +18,7 @@ func checkProbes(topic probeTopic) func(*record, *verdict) {
 
 func checkInterface(r *record, v *verdict) {
 	for _, o := range r.Operations {
-		if o.Outcome == outcomeUndocumented {
+		if o.Outcome == outcomeUndocumented || o.Status == statusRateLimited && !o.isInDirectory(limitedDirectory) {
 			v.addViolation("%v", o)
 		}
 	}

@@ -1,5 +1,7 @@
 package main
 
+import "math"
+
 func isInFailedRegion(w window, o operation) bool { return o.Site/sitesPerRegion == w.FailedRegion }
 
 // isUncontendedRead tells whether o reads a path that no fault can have left with an interrupted write.
@@ -50,17 +52,31 @@ func checkIsolatedRegion(r *record, v *verdict) {
 	}
 }
 
-// checkCompleteAudit permits no gap and no reconstruction, because the record has no disk loss.
+// checkCompleteAudit permits no gap and no reconstruction, because no disk was lost before r.EarlyAudit.
 func checkCompleteAudit(r *record, v *verdict) {
-	for _, claim := range r.Audit.Claims {
+	for _, claim := range r.EarlyAudit.Claims {
 		if claim.Status != "proved" {
 			v.addViolation("the claim %s has the status %s, expected proved", claim.Name, claim.Status)
 		}
 	}
-	for _, gap := range r.Audit.Gaps {
+	for _, gap := range r.EarlyAudit.Gaps {
 		v.addViolation("%s has a gap from %v until %v", gap.Subject, gap.From, gap.Until)
 	}
-	requireAuditedPuts(r, v)
+	requireAuditedPuts(r, v, r.EarlyAudit, r.AuditStart)
+	v.addEvidence(len(r.EarlyAudit.Claims), "claims")
+	v.addEvidence(r.EarlyAudit.History.Writes, "audited writes")
+}
+
+// checkRegionLoss requires reads during the loss of a region, and every answer after its removal. The check
+// of any 8 shares covers the rebuilt stripes. The lost logs may leave gaps, but no violation.
+func checkRegionLoss(r *record, v *verdict) {
+	checkRequiredAnswers(func(_ window, o operation) bool { return isUncontendedRead(o) }, faultRegionLost)(r, v)
+	checkAvailability(faultRegionRemoved)(r, v)
+	for _, claim := range r.Audit.Claims {
+		if !r.Audit.hasStatus(claim.Name, "proved", "reconstructed", "gap") {
+			v.addViolation("the claim %s has the status %s", claim.Name, claim.Status)
+		}
+	}
+	requireAuditedPuts(r, v, r.Audit, math.MaxInt64)
 	v.addEvidence(len(r.Audit.Claims), "claims")
-	v.addEvidence(r.Audit.History.Writes, "audited writes")
 }

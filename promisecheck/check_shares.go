@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -68,7 +69,7 @@ func checkSecrecy(r *record, v *verdict) {
 	if node != 1 || group != 4 || site != 4 {
 		v.addViolation("the worst ranks are %d, %d and %d, not 1, 4 and 4", node, group, site)
 	}
-	requireAuditedPuts(r, v)
+	requireAuditedPuts(r, v, r.Audit, math.MaxInt64)
 	for path, counts := range r.ShareCounts {
 		for name, count := range counts {
 			if count > 1 {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -32,6 +33,7 @@ type gatewayClient struct {
 type gatewayResponse struct {
 	statusCode int
 	errorClass string
+	retryAfter string
 	body       []byte
 }
 
@@ -63,7 +65,7 @@ func newGatewayClient(exports string) (*gatewayClient, error) {
 	}, nil
 }
 
-// sendRequest sends body, unless it is nil, as JSON to resource, which is below /v1/secret/.
+// sendRequest sends body, unless it is nil, as JSON to resource, which is below /v1/.
 func (g *gatewayClient) sendRequest(site int, token, method, resource string, body any) (gatewayResponse, error) {
 	var encoded bytes.Buffer
 	if body != nil {
@@ -71,7 +73,7 @@ func (g *gatewayClient) sendRequest(site int, token, method, resource string, bo
 			return gatewayResponse{}, err
 		}
 	}
-	request, err := http.NewRequest(method, g.urls[site]+"/v1/secret/"+resource, &encoded)
+	request, err := http.NewRequest(method, g.urls[site]+"/v1/"+resource, &encoded)
 	if err != nil {
 		return gatewayResponse{}, err
 	}
@@ -82,7 +84,8 @@ func (g *gatewayClient) sendRequest(site int, token, method, resource string, bo
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	return gatewayResponse{response.StatusCode, response.Header.Get("X-Sharevault-Error"), content}, err
+	errorClass := response.Header.Get("X-Sharevault-Error")
+	return gatewayResponse{response.StatusCode, errorClass, response.Header.Get("Retry-After"), content}, err
 }
 
 func buildPutBody(value []byte) map[string]any {
@@ -112,7 +115,7 @@ func (g *gatewayClient) executeOperation(o *operation) {
 	case kindList:
 		method, resource = "LIST", "metadata/"+o.Path
 	}
-	response, err := g.sendRequest(o.Site, g.token, method, resource, body)
+	response, err := g.sendRequest(o.Site, cmp.Or(o.Token, g.token), method, "secret/"+resource, body)
 	if err != nil {
 		o.Outcome, o.Message = outcomeIndeterminate, err.Error()
 		if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
@@ -120,6 +123,7 @@ func (g *gatewayClient) executeOperation(o *operation) {
 		}
 		return
 	}
+	o.Status, o.RetryAfter = response.formatStatus(), response.retryAfter
 	if err := decodeResponse(o, response); err != nil {
 		o.Outcome, o.Message = outcomeUndocumented, err.Error()
 	}
@@ -129,13 +133,19 @@ func (r gatewayResponse) formatStatus() string {
 	return strings.TrimSpace(fmt.Sprint(r.statusCode, " ", r.errorClass))
 }
 
+const (
+	statusOverloaded  = "503 overloaded"
+	statusRateLimited = "503 rate-limited"
+)
+
 var outcomeByStatus = map[string]outcome{
 	"200":               outcomeSuccess,
 	"204":               outcomeSuccess,
 	"400 conflict":      outcomeConflict,
 	"404 not-found":     outcomeNotFound,
 	"424 indeterminate": outcomeIndeterminate,
-	"503 overloaded":    outcomeRefused,
+	statusOverloaded:    outcomeRefused,
+	statusRateLimited:   outcomeRefused,
 	"503 unavailable":   outcomeRefused,
 }
 

@@ -96,6 +96,8 @@ func (c *cluster) stopProcesses() {
 	detached.requireCommand("dev", "down")
 }
 
+func formatSiteName(site int) string { return fmt.Sprintf("site-%d", site) }
+
 func formatSiteTarget(site int) string { return fmt.Sprintf("site:%d", site) }
 
 func formatNodeTarget(site, member int) string { return fmt.Sprintf("node:%d/0/%d", site, member) }

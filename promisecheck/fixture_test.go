@@ -95,7 +95,7 @@ func newFixture() *fixture {
 	f.Audit.History.Writes, f.Audit.History.Repairs, f.Audit.History.Merges = 9, 9, 1
 	for _, topic := range []probeTopic{
 		topicInput, topicTokens, topicCertificates, topicBackup, topicPlaintext, topicAudit, topicAnyEight,
-		topicExpiry, topicShipping, topicVersions,
+		topicExpiry, topicShipping, topicVersions, topicLogins, topicJoins, topicIncrements, topicRollback,
 	} {
 		f.Probes = append(f.Probes, probe{topic, "probe", "0", "0"})
 	}
@@ -114,7 +114,7 @@ func (f *fixture) addVersionReads() {
 // newRegionFixture extends newFixture by the windows of the region scenario. Site 5 is outside the failed region.
 func newRegionFixture(goal survivalGoal) *fixture {
 	f := newFixture()
-	f.SurvivalGoal, f.Audit.Gaps, f.Audit.History.Writes = goal, nil, 99
+	f.SurvivalGoal, f.Audit.History.Writes, f.EarlyAudit.History.Writes = goal, 99, 99
 	const path = warmDirectory + "/0"
 	version := 0
 	for _, fault := range []faultKind{faultRegionIsolated, faultRegionKilled, faultSiteRestarted} {
@@ -140,9 +140,63 @@ func newRegionFixture(goal survivalGoal) *fixture {
 	if goal == goalSite {
 		f.setResult("inside get", outcomeSuccess, 1, 1)
 	}
-	f.appendOperation("final warm", "", kindGet, path, outcomeSuccess, version, 30+version)
-	f.getOperation("final warm").IsFinal = true
+	f.AuditStart = f.getEndTime()
+	f.appendOperation("get in loss", faultRegionLost, kindGet, testStaticPath, outcomeSuccess, 1, 1)
+	version++
+	f.appendOperation("put after removal", faultRegionRemoved, kindPut, path, outcomeSuccess, version, 30+version)
+	f.appendFinalRead("final warm", path, version, 30+version)
 	return f
+}
+
+// appendFinalRead appends the final read of path, and unless valueID is 0 puts that value on the disks.
+func (f *fixture) appendFinalRead(name, path string, version, valueID int) {
+	f.appendOperation(name, "", kindGet, path, outcomeNotFound, version, valueID)
+	f.getOperation(name).IsFinal = true
+	if valueID == 0 {
+		return
+	}
+	f.getOperation(name).Outcome = outcomeSuccess
+	f.ShareCounts[path] = f.ShareCounts[testStaticPath]
+	for _, result := range f.Recoveries {
+		result.Secrets[path] = recoveredSecret{ValueID: valueID}
+	}
+}
+
+// newUnattendedFixture extends newFixture by the evidence of the unattended scenario.
+func newUnattendedFixture() *fixture {
+	f := newFixture()
+	for _, fault := range []faultKind{faultJoins, faultLostStripes, faultAfterOverload} {
+		f.appendOperation(string(fault), fault, kindGet, testStaticPath, outcomeSuccess, 1, 1)
+	}
+	valueID := 50
+	appendPut := func(name, path, status string) {
+		valueID++
+		f.appendOperation(name, "", kindPut, path, outcomeByStatus[status], 1, valueID)
+		f.getOperation(name).Status, f.getOperation(name).RetryAfter = status, "1"
+		if status == "200" {
+			f.appendFinalRead("final "+name, path, 1, valueID)
+		} else {
+			f.appendFinalRead("final "+name, path, 0, 0)
+		}
+	}
+	for index := range tokenRateLimit {
+		appendPut("admitted put", formatPath(limitedDirectory, index), "200")
+	}
+	appendPut("limited put", formatPath(limitedDirectory, tokenRateLimit), statusRateLimited)
+	appendPut("surge put", formatPath(surgeDirectory, 0), "200")
+	appendPut("overloaded put", formatPath(surgeDirectory, 1), statusOverloaded)
+	for _, o := range f.Operations {
+		if o.IsFinal {
+			f.RestoredReads = append(f.RestoredReads, o)
+		}
+	}
+	f.DeadShares = map[string]map[string]int{testStaticPath: {"first": shareThreshold - 1, "refreshed": 1}}
+	f.Statuses = append(f.Statuses, statusSample{Label: labelRebuilt, IsHealthy: true, AutomaticRebuildCount: 4})
+	return f
+}
+
+func (f *fixture) getRestoredRead(path string) *operation {
+	return &f.RestoredReads[slices.IndexFunc(f.RestoredReads, func(o operation) bool { return o.Path == path })]
 }
 
 func (f *fixture) addDeletions() {

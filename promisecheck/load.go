@@ -104,13 +104,14 @@ func (r *recorder) startLoad(rate float64, seed uint64) (stopLoad func()) {
 
 // executeForPaths executes a copy of template for each of paths.
 func (r *recorder) executeForPaths(template operation, paths []string) {
-	runConcurrently(len(paths), func(index int) {
-		o := template
-		o.Path = paths[index]
-		if r.cluster.ctx.Err() == nil && r.beginOperation(&o) {
-			r.completeOperation(&o)
-		}
-	})
+	runConcurrently(len(paths), func(index int) { r.executeForPath(template, paths[index]) })
+}
+
+func (r *recorder) executeForPath(o operation, path string) {
+	o.Path = path
+	if r.cluster.ctx.Err() == nil && r.beginOperation(&o) {
+		r.completeOperation(&o)
+	}
 }
 
 // runConcurrently calls task for each index below count, 16 at a time.

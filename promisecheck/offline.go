@@ -25,7 +25,7 @@ const (
 	subsetCount    = 25
 )
 
-var heldSharesPattern = regexp.MustCompile(`the disks hold (\d+) of write`)
+var heldSharesPattern = regexp.MustCompile(`the disks hold (\d+) of write (\w+)`)
 
 // A manifestEntry is one line of `sharevault recover --all`.
 type manifestEntry struct {
@@ -40,9 +40,9 @@ func (s *scenario) runRecover(dataDirectories []string, flags ...string) command
 }
 
 // recoverAll returns an entry for each path on the disks.
-func (s *scenario) recoverAll(dataDirectories []string) (entries []manifestEntry) {
+func (s *scenario) recoverAll(dataDirectories []string, flags ...string) (entries []manifestEntry) {
 	outputDirectory := s.joinPath("..", fmt.Sprintf("recovered-%x", rand.Uint64()))
-	result := s.runRecover(dataDirectories, "--all", "--output", outputDirectory)
+	result := s.runRecover(dataDirectories, append(flags, "--all", "--output", outputDirectory)...)
 	if len(result.stdout) == 0 {
 		s.abort(fmt.Errorf("sharevault recover printed no manifest for %d data directories: %s", len(dataDirectories), result.stderr))
 	}
@@ -64,8 +64,8 @@ func (s *scenario) recoverAll(dataDirectories []string) (entries []manifestEntry
 func (s *scenario) recoverFromSites(isFinal bool) {
 	stopTime := s.recorder.getElapsedTime()
 	var group sync.WaitGroup
-	for first := range siteCount {
-		for second := first; second < siteCount; second++ {
+	for first := range s.siteCount {
+		for second := first; second < s.siteCount; second++ {
 			secrets := map[string]recoveredSecret{}
 			s.record.Recoveries = append(s.record.Recoveries, recovery{isFinal, stopTime, slices.Compact([]int{first, second}), secrets})
 			group.Go(func() {
@@ -78,6 +78,13 @@ func (s *scenario) recoverFromSites(isFinal bool) {
 		}
 	}
 	group.Wait()
+}
+
+// inspectDisks records what the disks of the stopped cluster recover.
+func (s *scenario) inspectDisks(seed uint64) {
+	s.recoverFromSites(true)
+	s.countShares()
+	s.probeAnyEightShares(seed)
 }
 
 // countShares fills record.ShareCounts from the errors of a recovery from each single node.

@@ -21,9 +21,14 @@ func (s *scenario) addProbe(topic probeTopic, name string, expected, actual any)
 	s.record.Probes = append(s.record.Probes, probe{topic, name, fmt.Sprint(expected), fmt.Sprint(actual)})
 }
 
-// requestStatus returns the HTTP status and error class of one request, or its transport error.
+// requestStatus is requestResourceStatus for the secret at path.
 func (s *scenario) requestStatus(site int, token, method, path string, body any) string {
-	response, err := s.recorder.gateways.sendRequest(site, token, method, "data/"+path, body)
+	return s.requestResourceStatus(site, token, method, "secret/data/"+path, body)
+}
+
+// requestResourceStatus returns the HTTP status and error class of one request, or its transport error.
+func (s *scenario) requestResourceStatus(site int, token, method, resource string, body any) string {
+	response, err := s.recorder.gateways.sendRequest(site, token, method, resource, body)
 	if err != nil {
 		return err.Error()
 	}

@@ -61,12 +61,32 @@ var regionPromises = append([]promise{
 	{"region-down", "the other regions read, and under the goal region write from 15 s on", checkRegionAvailability},
 	{"region-minority", "an isolated region stores no put; under the goal region it never answers", checkIsolatedRegion},
 	{"region-audit", "the audit proves an outage that lost no disk", checkCompleteAudit},
+	{"region-loss", "a lost region is rebuilt on 4 sites while reads continue, and writes then resume", checkRegionLoss},
+	{"logins", "logins, renewals and revocations work without a region, and bind it in 30 s", checkProbes(topicLogins)},
 }, selectPromises(
-	"linearizable", "values", "at-most-once", "no-loss", "listing", "versions", "convergence", "accusations",
+	"linearizable", "values", "at-most-once", "no-loss", "listing", "versions", "convergence", "accusations", "any-8",
 )...)
 
 var unobservedRegionPromises = []string{
-	"a region that flaps, returns with old disks or is lost for good, and a change of the goal",
+	"a region that flaps or returns with old disks, a change of the goal, and logins by certificate",
+}
+
+// unattendedPromises are those that the cluster keeps without an operator, and some of checkedPromises.
+var unattendedPromises = append([]promise{
+	{"joins", "a provisioner replaces only dead nodes of its site, without the authority's key", checkJoins},
+	{"dead-disks", "writes are refreshed after deaths, so dead disks do not add up to a secret", checkDeadDisks},
+	{"automatic-rebuild", "gateways rebuild stripes beyond local repair, and no request fails", checkAutomaticRebuild},
+	{"increments", "a chain of backups restores exactly the final state, and needs each link", checkIncrements},
+	{"rate-limits", "each gateway admits the rate of a token, and refuses the rest with 503", checkRateLimits},
+	{"overload", "overload answers 503 with Retry-After, applies no refused put, and ends", checkOverload},
+	{"rollback", "rollback restores overwritten and deleted secrets, once", checkProbes(topicRollback)},
+}, selectPromises(
+	"linearizable", "values", "at-most-once", "no-loss", "listing", "versions", "convergence", "accusations", "any-8",
+	"interface",
+)...)
+
+var unobservedUnattendedPromises = []string{
+	"the daily limit of joins, the pieces on dead disks, limits of roles and networks, and a restore by time",
 }
 
 func selectPromises(names ...string) []promise {

@@ -152,14 +152,50 @@ var violationsByPromise = map[string]mutations{
 	"certificates": {"failed probe": func(f *fixture) { f.failProbe(topicCertificates) }},
 	"backup":       {"failed probe": func(f *fixture) { f.failProbe(topicBackup) }},
 	"interface": {
-		"failed probe":        func(f *fixture) { f.failProbe(topicInput) },
-		"undocumented status": func(f *fixture) { f.getOperation("minority get").Outcome = outcomeUndocumented },
+		"rate limit without a limit": func(f *fixture) { f.getOperation("minority get").Status = statusRateLimited },
+		"failed probe":               func(f *fixture) { f.failProbe(topicInput) },
+		"undocumented status":        func(f *fixture) { f.getOperation("minority get").Outcome = outcomeUndocumented },
 	},
+}
+
+// unattendedViolations has changes of newUnattendedFixture, for the promises that violationsByPromise lacks.
+var unattendedViolations = map[string]mutations{
+	"joins": {
+		"failed probe": func(f *fixture) { f.failProbe(topicJoins) },
+		"refused get":  refuseOperation(string(faultJoins)),
+		"gap":          func(f *fixture) { f.EarlyAudit.Claims[0].Status = "gap" },
+	},
+	"dead-disks": {"8 shares of one write": func(f *fixture) { f.DeadShares[testStaticPath]["first"]++ }},
+	"automatic-rebuild": {
+		"refused get": refuseOperation(string(faultLostStripes)),
+		"wrong item":  func(f *fixture) { f.Statuses[0].DigestMismatches = 1 },
+	},
+	"increments": {
+		"missed put":    func(f *fixture) { f.getRestoredRead(testHotPath).ValueID = 5 },
+		"missed secret": func(f *fixture) { f.getRestoredRead(testHotPath).Outcome = outcomeNotFound },
+		"missed delete": func(f *fixture) { f.getRestoredRead(testChurnPath).Outcome = outcomeSuccess },
+		"unread path":   func(f *fixture) { f.RestoredReads = f.RestoredReads[1:] },
+		"missing link":  func(f *fixture) { f.failProbe(topicIncrements) },
+	},
+	"rate-limits": {
+		"burst refused": func(f *fixture) { f.getOperation("admitted put").Status = statusRateLimited },
+		"above the rate": func(f *fixture) {
+			f.Operations = append(f.Operations, slices.Repeat([]operation{*f.getOperation("admitted put")}, 100)...)
+		},
+	},
+	"overload": {
+		"no Retry-After":      func(f *fixture) { f.getOperation("overloaded put").RetryAfter = "" },
+		"refused put applies": func(f *fixture) { f.setResult("final overloaded put", outcomeSuccess, 1, 58) },
+		"refusals continue":   refuseOperation(string(faultAfterOverload)),
+	},
+	"rollback": {"failed probe": func(f *fixture) { f.failProbe(topicRollback) }},
 }
 
 func TestCorrectRecordPasses(t *testing.T) {
 	var output strings.Builder
 	require.True(t, printReport(&output, scenarioPlans[0], &newFixture().record), output.String())
+	output.Reset()
+	require.True(t, printReport(&output, scenarioPlans[2], &newUnattendedFixture().record), output.String())
 	for _, goal := range []survivalGoal{goalSite, goalRegion} {
 		output.Reset()
 		require.True(t, printReport(&output, scenarioPlans[1], &newRegionFixture(goal).record), output.String())
@@ -184,10 +220,14 @@ func TestRegionChecksRejectDoctoredRecords(t *testing.T) {
 		{"no answer inside", goalSite, refuseOperation("inside get"), checkIsolatedRegion},
 		{"put inside", goalSite, func(f *fixture) { f.getOperation("inside put").Outcome = outcomeSuccess },
 			checkIsolatedRegion},
-		{"reconstructed claim", goalSite, func(f *fixture) { f.setClaimStatus("matching", "reconstructed") },
+		{"reconstructed claim", goalSite, func(f *fixture) { f.EarlyAudit.Claims[0].Status = "reconstructed" },
 			checkCompleteAudit},
-		{"gap", goalSite, func(f *fixture) { f.Audit.Gaps = make([]auditGap, 1) }, checkCompleteAudit},
-		{"unaudited writes", goalSite, func(f *fixture) { f.Audit.History.Writes = 1 }, checkCompleteAudit},
+		{"gap", goalSite, func(f *fixture) { f.EarlyAudit.Gaps = make([]auditGap, 1) }, checkCompleteAudit},
+		{"unaudited writes", goalSite, func(f *fixture) { f.EarlyAudit.History.Writes = 1 }, checkCompleteAudit},
+		{"read during a loss", goalSite, refuseOperation("get in loss"), checkRegionLoss},
+		{"put after a removal", goalSite, refuseOperation("put after removal"), checkRegionLoss},
+		{"violated claim", goalSite, func(f *fixture) { f.setClaimStatus("secrecy", "violated") }, checkRegionLoss},
+		{"unaudited loss", goalSite, func(f *fixture) { f.Audit.History.Writes = 1 }, checkRegionLoss},
 	}
 	for _, testCase := range testCases {
 		f := newRegionFixture(testCase.goal)
@@ -200,22 +240,31 @@ func TestRegionChecksRejectDoctoredRecords(t *testing.T) {
 
 func TestEachCheckRejectsDoctoredRecords(t *testing.T) {
 	for _, p := range checkedPromises {
-		require.NotEmpty(t, violationsByPromise[p.name], "no doctored record for %s", p.name)
-		for name, mutate := range violationsByPromise[p.name] {
-			t.Run(p.name+"/"+name, func(t *testing.T) {
-				f := newFixture()
-				mutate(f)
-				var v verdict
-				p.check(&f.record, &v)
-				require.NotEmpty(t, v.violations)
-				require.NotContains(t, v.violations[0], "not exercised")
-			})
+		requireRejections(t, p, violationsByPromise[p.name], newFixture)
+	}
+	for _, p := range unattendedPromises {
+		if violationsByPromise[p.name] == nil {
+			requireRejections(t, p, unattendedViolations[p.name], newUnattendedFixture)
 		}
 	}
 }
 
+func requireRejections(t *testing.T, p promise, violations mutations, createFixture func() *fixture) {
+	require.NotEmpty(t, violations, "no doctored record for %s", p.name)
+	for name, mutate := range violations {
+		t.Run(p.name+"/"+name, func(t *testing.T) {
+			f := createFixture()
+			mutate(f)
+			var v verdict
+			p.check(&f.record, &v)
+			require.NotEmpty(t, v.violations)
+			require.NotContains(t, v.violations[0], "not exercised")
+		})
+	}
+}
+
 func TestNoCheckPassesWithoutEvidence(t *testing.T) {
-	for _, p := range slices.Concat(checkedPromises, regionPromises) {
+	for _, p := range slices.Concat(checkedPromises, regionPromises, unattendedPromises) {
 		var v verdict
 		p.check(&record{}, &v)
 		require.NotEmpty(t, v.violations, p.name)

@@ -6,17 +6,19 @@ import (
 	"time"
 )
 
-// The directories of the load. Each path in the last three gets one put.
+// The directories of the load. Each path in the last five gets one put.
 const (
-	rootDirectory   = "wayward"
-	hotDirectory    = rootDirectory + "/hot"    // Contended by all clients.
-	warmDirectory   = rootDirectory + "/warm"   // Rewritten with a Zipf distribution.
-	churnDirectory  = rootDirectory + "/churn"  // Deleted and created in turn.
-	undoDirectory   = rootDirectory + "/undo"   // Deleted, restored, destroyed and created in turn.
-	hiddenDirectory = rootDirectory + "/hidden" // Deleted before the first fault, and restored after the last.
-	staticDirectory = rootDirectory + "/static" // Written before the first fault.
-	freshDirectory  = rootDirectory + "/fresh"  // Written throughout the run.
-	burstDirectory  = rootDirectory + "/burst"  // Written in a closed loop as the cluster crashes.
+	rootDirectory    = "wayward"
+	hotDirectory     = rootDirectory + "/hot"     // Contended by all clients.
+	warmDirectory    = rootDirectory + "/warm"    // Rewritten with a Zipf distribution.
+	churnDirectory   = rootDirectory + "/churn"   // Deleted and created in turn.
+	undoDirectory    = rootDirectory + "/undo"    // Deleted, restored, destroyed and created in turn.
+	hiddenDirectory  = rootDirectory + "/hidden"  // Deleted before the first fault, and restored after the last.
+	staticDirectory  = rootDirectory + "/static"  // Written before the first fault.
+	freshDirectory   = rootDirectory + "/fresh"   // Written throughout the run.
+	burstDirectory   = rootDirectory + "/burst"   // Written in a closed loop as the cluster crashes.
+	limitedDirectory = rootDirectory + "/limited" // Written in a closed loop with a rate-limited token.
+	surgeDirectory   = rootDirectory + "/surge"   // Written all at once through one gateway.
 )
 
 // A record holds all observations of one run. Its times count from the start of the run.
@@ -27,14 +29,20 @@ type record struct {
 	Operations []operation
 	// VersionReads follow the final reads. They are not in Operations, because they return replaced values.
 	VersionReads []operation
-	Windows      []window
-	Statuses     []statusSample
-	Probes       []probe
-	Recoveries   []recovery
+	// RestoredReads are gets from a second cluster, which has imported the chain of backups.
+	RestoredReads []operation
+	Windows       []window
+	Statuses      []statusSample
+	Probes        []probe
+	Recoveries    []recovery
 	// Audit covers the whole run, FirstAudit the time before any disk is lost, and EarlyAudit the
 	// time before members of one group lose their disks together.
 	Audit, FirstAudit, EarlyAudit auditReport
-	DiskLosses                    []diskLoss
+	// AuditStart is the time before which EarlyAudit must cover each put. The region scenario sets it.
+	AuditStart time.Duration
+	DiskLosses []diskLoss
+	// DeadShares maps a path and a write ID to the number of replaced disks that hold a share of that write.
+	DeadShares map[string]map[string]int
 	// ShareCounts maps a path and a node to the shares of the latest version on its final disk.
 	ShareCounts map[string]map[string]int
 	// AbortReason is empty if the scenario ran to its end.
@@ -76,6 +84,8 @@ type operation struct {
 	ShortTimeout     time.Duration // If not 0, the CLI gives up after it, usually in mid-protocol.
 	ExpectedVersion  int           // The condition of kindCheckAndSet, and through HTTP of kindUndelete and kindDestroy.
 	RequestedVersion int           // If not 0, an HTTP get reads this version instead of the latest.
+	HasFixedSite     bool          // Site is not assigned in rotation.
+	Token            string        `json:"-"` // If not empty, an HTTP request sends it instead of the token with all rights.
 	IsFinal          bool          // A get after the last write and the last fault.
 
 	Start, End  time.Duration
@@ -86,6 +96,8 @@ type operation struct {
 	IsDestroyed *bool    // What an HTTP get says about a deleted version.
 	Paths       []string // The result of kindList.
 	Message     string
+	Status      string // The HTTP status and error class.
+	RetryAfter  string // The HTTP header.
 }
 
 func (o operation) hasValueToWrite() bool { return o.Kind == kindPut || o.Kind == kindCheckAndSet }
@@ -134,6 +146,12 @@ const (
 	faultRegionIsolated faultKind = "region isolated"
 	faultRegionKilled   faultKind = "region killed"
 	faultSiteRestarted  faultKind = "region killed and site restarted"
+	faultRegionLost     faultKind = "region lost"
+	faultRegionRemoved  faultKind = "region removed"
+
+	faultJoins         faultKind = "deaths and joins"
+	faultLostStripes   faultKind = "stripes beyond local repair"
+	faultAfterOverload faultKind = "overload ended"
 )
 
 // A window is a period of one fault. The fault lasts until each operation that started in the
@@ -152,13 +170,15 @@ func (w window) containsOperation(o operation) bool { return w.Start <= o.Start 
 
 // A statusSample is one output of `sharevault status --json`.
 type statusSample struct {
-	Label            statusLabel
-	IsHealthy        bool                          `json:"is_whole"` // is_healthy also waits out the gateways' failures.
-	DigestMismatches int                           `json:"digest_mismatches"`
-	CrossSiteBytes   int                           `json:"repair_bytes_between_sites"`
-	Groups           []groupStatus                 `json:"groups"`
-	Accusations      []struct{ Node, Sent string } `json:"false_evidence"`
-	Collectors       []collectorStatus             `json:"collectors"`
+	Label                 statusLabel
+	IsHealthy             bool                          `json:"is_whole"` // is_healthy also waits out the gateways' failures.
+	DigestMismatches      int                           `json:"digest_mismatches"`
+	CrossSiteBytes        int                           `json:"repair_bytes_between_sites"`
+	OverexposedCount      int                           `json:"overexposed_writes"`
+	AutomaticRebuildCount int                           `json:"automatic_rebuild_items"`
+	Groups                []groupStatus                 `json:"groups"`
+	Accusations           []struct{ Node, Sent string } `json:"false_evidence"`
+	Collectors            []collectorStatus             `json:"collectors"`
 }
 
 type collectorStatus struct {
@@ -192,6 +212,7 @@ const (
 	labelDeadHomes    statusLabel = "dead homes"     // In degradedSite.
 	labelRenewed      statusLabel = "spares renewed" // In renewalSite.
 	labelAudited      statusLabel = "collector has caught up"
+	labelRebuilt      statusLabel = "rebuilt without a command"
 )
 
 // A probe compares one observation with its documented value.
@@ -214,6 +235,10 @@ const (
 	topicShipping     probeTopic = "log shipping"
 	topicAnyEight     probeTopic = "any 8 shares"
 	topicVersions     probeTopic = "versions"
+	topicLogins       probeTopic = "logins"
+	topicJoins        probeTopic = "joins"
+	topicIncrements   probeTopic = "increments"
+	topicRollback     probeTopic = "rollback"
 )
 
 // A recovery is the result of `sharevault recover --all` on the stopped disks of Sites.

@@ -34,6 +34,13 @@ func (r *recorder) setDisabledSites(sites ...int) {
 	r.disabledSites = sites
 }
 
+// setSiteCount stops using the sites from index count on, for good.
+func (r *recorder) setSiteCount(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cluster.siteCount = count
+}
+
 // beginOperation assigns o its site, value, condition and start time. It returns false, and o must
 // not be executed, if o would exceed maxInFlightPerPath.
 func (r *recorder) beginOperation(o *operation) bool {
@@ -41,6 +48,9 @@ func (r *recorder) beginOperation(o *operation) bool {
 	defer r.mutex.Unlock()
 	for {
 		r.requestCount++
+		if o.HasFixedSite {
+			break
+		}
 		if o.Site = r.requestCount % r.cluster.siteCount; !slices.Contains(r.disabledSites, o.Site) {
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -22,6 +23,7 @@ const (
 	sitesPerRegion = 2
 	isolatedRegion = 0
 	killedRegion   = 1
+	lostRegion     = regionCount - 1 // It has no map server.
 	restartedSite  = 4
 	outageDuration = 40 * time.Second
 	// restartDelay is the time from the kill of killedRegion to the restart of restartedSite.
@@ -41,7 +43,7 @@ func listRegionSites(region int) (sites []int) {
 	return sites
 }
 
-// applyRegionFaults isolates one region and then kills another. It destroys no disk.
+// applyRegionFaults isolates one region kills another, and then loses the last for good.
 func (s *scenario) applyRegionFaults(options runOptions) {
 	s.record.SurvivalGoal = options.survivalGoal
 	s.runSteps(step{"start the cluster and store secrets", s.startRegionCluster})
@@ -49,16 +51,22 @@ func (s *scenario) applyRegionFaults(options runOptions) {
 	s.runSteps(
 		step{"isolate a region", s.isolateRegion},
 		step{"kill a region, and restart a site of another", s.killRegion},
+		step{"audit the outages", func() {
+			s.record.AuditStart = s.recorder.getElapsedTime()
+			s.waitForCollector("")
+			s.recordAudit(&s.record.EarlyAudit)
+		}},
+		step{"lose a region for good", s.loseRegion},
 	)
 	stopLoad()
 	s.runSteps(step{"read every path", func() {
 		s.recorder.executeForPaths(operation{Kind: kindUndelete}, listPaths(hiddenDirectory, hiddenPathCount))
-		s.recorder.executeForPaths(operation{Kind: kindGet, IsFinal: true}, s.recorder.listWrittenPaths())
-		s.readReplacedVersions()
+		s.readEveryPath()
 		s.probeDestruction()
 		s.waitUntilHealthy()
 	}}, step{"audit the message logs", func() { s.recordAudit(&s.record.Audit) }})
 	s.stopProcesses()
+	s.runSteps(step{"recover from the disks", func() { s.inspectDisks(options.seed) }})
 }
 
 func (s *scenario) startRegionCluster() {
@@ -77,7 +85,7 @@ func writeRegionTopology(name string) error {
 	roundTrips := make([][]int, regionCount*sitesPerRegion)
 	for site := range roundTrips {
 		region := site / sitesPerRegion
-		sites = append(sites, map[string]string{"name": fmt.Sprint("site-", site), "region": formatRegionName(region)})
+		sites = append(sites, map[string]string{"name": formatSiteName(site), "region": formatRegionName(region)})
 		for peer := range roundTrips {
 			roundTripMs := remoteRoundTripMs
 			if peer == site {
@@ -97,12 +105,18 @@ func writeRegionTopology(name string) error {
 
 // isolateRegion keeps sending requests to the gateways of the isolated region.
 func (s *scenario) isolateRegion() {
+	logins := s.createLogins()
 	s.holdFault() // The load runs before the fault, so that the partition interrupts writes.
 	s.requireCommand("dev", "partition", formatRegionTarget(isolatedRegion))
 	s.recordWindow(window{Name: "region isolated", Fault: faultRegionIsolated, FailedRegion: isolatedRegion},
-		func() { s.sleepFor(outageDuration) })
+		func() {
+			endTime := time.Now().Add(outageDuration)
+			s.probeLoginsInOutage(logins)
+			s.sleepFor(time.Until(endTime))
+		})
 	s.requireCommand("dev", "heal")
 	s.waitUntilHealthy()
+	s.probeLoginsAfterOutage(logins)
 }
 
 // killRegion leaves only 3 sites while restartedSite starts, so no window covers the first
@@ -119,4 +133,20 @@ func (s *scenario) killRegion() {
 	s.recordWindow(window{Name: "region killed and site restarted", Fault: faultSiteRestarted, FailedRegion: killedRegion},
 		func() { s.sleepFor(outageDuration - restartDelay - maxFailoverDuration) })
 	s.restoreCluster()
+}
+
+// loseRegion destroys the disks of lostRegion, and follows the runbook for a region that is lost for good.
+func (s *scenario) loseRegion() {
+	var siteNames []string
+	for _, site := range listRegionSites(lostRegion) {
+		siteNames = append(siteNames, formatSiteName(site))
+	}
+	s.recorder.setSiteCount(s.siteCount - sitesPerRegion)
+	s.requireCommand("dev", "kill", "--wipe", formatRegionTarget(lostRegion))
+	s.recordWindow(window{Name: "region rebuilt", Fault: faultRegionLost, FailedRegion: lostRegion}, func() {
+		s.sleepFor(maxFailoverDuration) // Under goalRegion, the removal then starts during a failover.
+		s.requireCommand("rebalance", "--lost-site", strings.Join(siteNames, ","))
+		s.waitUntilHealthy()
+	})
+	s.recordWindow(window{Name: "region removed", Fault: faultRegionRemoved}, s.holdFault)
 }

@@ -19,6 +19,9 @@ type scenario struct {
 	record   record
 	// gapEndedAt follows the first epoch after members of one group last lost their logs together.
 	gapEndedAt time.Time
+	// backupDirectories is a full backup and its increments, which are encrypted to backupRecipient.
+	backupDirectories []string
+	backupRecipient   string
 }
 
 // A scenarioPlan describes one cluster, its faults, and the promises that its record must satisfy.
@@ -34,6 +37,7 @@ type scenarioPlan struct {
 var scenarioPlans = []scenarioPlan{
 	{"site", siteCount, (*scenario).applySiteFaults, checkedPromises, unobservedPromises},
 	{"region", regionCount * sitesPerRegion, (*scenario).applyRegionFaults, regionPromises, unobservedRegionPromises},
+	{"unattended", siteCount, (*scenario).applyUnattendedFaults, unattendedPromises, unobservedUnattendedPromises},
 }
 
 // recordScenario executes plan on a cluster in directory.
@@ -85,16 +89,11 @@ func (s *scenario) applySiteFaults(options runOptions) {
 		s.probeLocalSegments()
 		// The end of each log then exists only on its node, where auditLogs can remove it.
 		s.requireCommand("dev", "kill", "collector")
-		s.recorder.executeForPaths(operation{Kind: kindGet, IsFinal: true}, s.recorder.listWrittenPaths())
-		s.readReplacedVersions()
+		s.readEveryPath()
 	}})
 	s.stopProcesses()
 	s.runSteps(
-		step{"recover from the disks", func() {
-			s.recoverFromSites(true)
-			s.countShares()
-			s.probeAnyEightShares(options.seed)
-		}},
+		step{"recover from the disks", func() { s.inspectDisks(options.seed) }},
 		step{"audit the message logs", func() { s.probePlaintext(); s.auditLogs() }},
 	)
 }
@@ -133,6 +132,12 @@ func (s *scenario) storeSecrets() {
 	for _, kind := range []operationKind{kindPut, kindDelete, kindGet} {
 		s.recorder.executeForPaths(operation{Kind: kind}, listPaths(hiddenDirectory, hiddenPathCount))
 	}
+}
+
+// readEveryPath records the final reads. No write may follow on the paths of the load.
+func (s *scenario) readEveryPath() {
+	s.recorder.executeForPaths(operation{Kind: kindGet, IsFinal: true}, s.recorder.listWrittenPaths())
+	s.readReplacedVersions()
 }
 
 // restoreCluster ends every fault, and waits until the cluster is healthy.

@@ -1,6 +1,9 @@
 package main
 
-import "net/http"
+import (
+	"net/http"
+	"time"
+)
 
 const (
 	// defaultMaxVersions includes the latest version. A path may keep one older version against a retry loop.
@@ -38,6 +41,27 @@ func (s *scenario) probeDestruction() {
 	s.addProbe(topicVersions, "get of a replaced version", "200", readFirstVersion())
 	s.requireCommand("destroy", path)
 	s.addProbe(topicVersions, "get of a replaced version after a destroy", "404 not-found", readFirstVersion())
+}
+
+// probeRollback overwrites one secret and deletes another, and rolls both back twice.
+func (s *scenario) probeRollback() {
+	const directory, goodValueID, badValueID = "probes/rollback", 1, 2
+	paths := listPaths(directory, 2)
+	for _, path := range paths {
+		s.runCommand(encodeValue(path, goodValueID), "put", path)
+	}
+	goodTime := time.Now().Format(time.RFC3339Nano)
+	s.runCommand(encodeValue(paths[0], badValueID), "put", paths[0])
+	s.requireCommand("delete", paths[1])
+	for range 2 {
+		s.requireCommand("rollback", "--prefix", directory, "--to-time", goodTime)
+		for index, expectedVersion := range []int{3, 1} {
+			read := operation{Kind: kindGet, Path: paths[index]}
+			s.recorder.gateways.executeOperation(&read)
+			s.addProbe(topicRollback, "value and version of "+read.Path,
+				[]int{goodValueID, expectedVersion}, []int{read.ValueID, read.Version})
+		}
+	}
 }
 
 // checkRetainedVersions requires each replaced version to have the value of the put that created it.
