@@ -69,6 +69,7 @@ type ageingRunner struct {
 	options    *AgeingOptions
 	cluster    AgeingCluster
 	clusterMap *placement.Map
+	traffic    *load
 	startedAt  time.Time
 	// mutex guards report while the groups age.
 	mutex  sync.Mutex
@@ -95,7 +96,10 @@ func RunAgeing(
 		return nil, fmt.Errorf("before the run: %d of %d puts failed", failedCount, options.KeyCount)
 	}
 	report := &AgeingReport{LoadReport: newLoadReport(&options.LoadOptions), MutableKeyCount: traffic.mutableKeyCount}
-	r := &ageingRunner{options: &options, cluster: cluster, clusterMap: clusterMap, startedAt: time.Now(), report: report}
+	r := &ageingRunner{
+		options: &options, cluster: cluster, clusterMap: clusterMap, traffic: traffic,
+		startedAt: time.Now(), report: report,
+	}
 
 	loadContext, stopLoad := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
@@ -178,7 +182,8 @@ func (r *ageingRunner) waitUntilWhole(ctx context.Context, id placement.GroupID)
 
 func (r *ageingRunner) applyEvent(ctx context.Context, next event) error {
 	target := devcluster.NewNodeTarget(next.node)
-	r.options.Logger.Info(string(next.action), "target", target.String(), "second", int(next.offset.Seconds()))
+	r.options.Logger.Info(string(next.action), "target", target.String(), "second", int(next.offset.Seconds()),
+		"failed_with_quorum", r.traffic.counters.getCounts().countQuorumFailures())
 	switch next.action {
 	case actionKill:
 		return r.cluster.Kill(target, true)

@@ -182,7 +182,7 @@ func (r *runner) runRound(ctx context.Context, next round) error {
 	startSeconds, counts := time.Since(r.load.startedAt).Seconds(), r.load.counters.getCounts()
 	r.options.Logger.Info("injecting", "second", math.Round(startSeconds), "faults", fmt.Sprint(next.faults),
 		"hold", next.holdDuration.Round(time.Millisecond), "operations", counts.OperationCount,
-		"failed_with_quorum", counts.QuorumCount-counts.QuorumAnsweredCount)
+		"failed_with_quorum", counts.countQuorumFailures())
 	r.setFaults(next.faults)
 	var injected []Fault
 	var err error

@@ -26,6 +26,8 @@ func (c Counts) GetSuccessRatio() float64 {
 	return float64(c.QuorumAnsweredCount) / float64(max(c.QuorumCount, 1))
 }
 
+func (c Counts) countQuorumFailures() int { return c.QuorumCount - c.QuorumAnsweredCount }
+
 type counters struct {
 	mutex  sync.Mutex
 	counts Counts
