@@ -37,7 +37,7 @@ func (s *scenario) createAppRole(name string) (body loginBody, secretIDAccessor 
 	roleID := s.requireCommand("role", "set", name, "--method", "approle", "--allow", "read:"+rootDirectory)
 	var created struct {
 		SecretID string `json:"secret_id"`
-		Accessor string
+		Accessor string `json:"secret_id_accessor"`
 	}
 	s.requireNoError(json.Unmarshal(s.requireCommand("role", "secret-id", "create", name, "--json"), &created))
 	return loginBody{"role_id": strings.TrimSpace(string(roleID)), "secret_id": created.SecretID}, created.Accessor
