@@ -15,7 +15,7 @@ def destroy_in_full_cluster(cluster, _):
     cluster.run_command("dev", "up")
     cluster.wait_until_healthy()
     stored_paths, refused_batch_count = [], 0
-    for batch_index in range(100):
+    for batch_index in range(800):  # A compact item has an eighth of its secret.
         paths = [f"accounts/{batch_index}/{index}" for index in range(12)]
         codes = map_concurrently(lambda path: cluster.put_secret(path, os.urandom(30000).hex())[0], paths, 12)
         stored_paths += [path for path, code in zip(paths, codes) if code == 200]
