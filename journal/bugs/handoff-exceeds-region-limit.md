@@ -46,3 +46,11 @@ All three parts. `register.PlanCycleBreak` simulates the secret's moves under ea
 **Cost.** In the 6-site example, `rebalance` now ends with an error that names the secret, which keeps 2 + 1 + 1 stripes until it is put again.
 
 **On a cluster.** `integration.TestMoveBesideALostPrimaryGroupKeepsTheRegionLimit` runs the 6-site example, and fails under the former rule. With a seventh site in a fourth region, one run ended without an error. Drains and losses beside 40 puts from a site's outage ended too, in 4 runs on 6 sites.
+
+## A refusal that protected nothing
+
+**Found** by the variant `NETNS=1` of `slow-site-takes-handoff-of-dead-site`, after the fallback was deleted. Its 5 sites form regions of 4 and 1. With the single site down, 100 of 100 puts were refused.
+
+**Cause.** In such a map the limit was 3, the fewest stripes that the planner can put into the large region. A handoff would have added a fourth. But the loss of that region leaves fewer than 8 shares with 3 stripes too.
+
+**Fix.** `ExceedsRegionLimit` is false in a map that cannot keep the limit of 2. Other maps are unaffected, and the planner still spreads primary groups. Test: `register.TestPutHandsOffTheOnlyStripeOutsideALargeRegion`.

@@ -54,9 +54,10 @@ func getRegionLimit(m *Map) int {
 	}
 }
 
-// ExceedsRegionLimit reports whether stripeCount stripes of one key are too many for one region.
+// ExceedsRegionLimit reports whether stripeCount stripes of one key are too many for one region. It is false
+// if m fails [Map.CheckRegions]: no secret survives the loss of its large region, so a limit would only refuse writes.
 func (m *Map) ExceedsRegionLimit(stripeCount int) bool {
-	return stripeCount > maxPrimariesPerRegion && stripeCount > getRegionLimit(m)
+	return stripeCount > maxPrimariesPerRegion && getRegionLimit(m) == maxPrimariesPerRegion
 }
 
 // CountRangesBeyondRegionLimit returns the number of key ranges that have too many primary groups in one

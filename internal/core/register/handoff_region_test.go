@@ -121,6 +121,14 @@ func TestPutWithoutASiteWithinTheRegionLimitIsRefused(t *testing.T) {
 	}
 }
 
+// The loss of region a leaves fewer than 8 shares with or without the handoff.
+func TestPutHandsOffTheOnlyStripeOutsideALargeRegion(t *testing.T) {
+	for _, detectedAt := range detectionTimes {
+		c := newRegionalCluster(t, "aaaba")
+		require.Equal(t, "aaaa", c.getHolderRegions(t, c.runPutWithSilentGroup(t, 3, detectedAt)))
+	}
+}
+
 // The test enumerates the regions of 6 sites, with one failed and up to one slow primary group.
 func TestNoAcknowledgedPutExceedsTheRegionLimit(t *testing.T) {
 	appliedCount := 0
