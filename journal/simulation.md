@@ -178,3 +178,18 @@ Each of the 21 families then ran new seeds. A family's first seed is the sum of 
 |da78571|`93000:93240`|5,040|[1](bugs/delegate-retries-below-newer-ballots.md)|
 
 With about 1,000 seeds of each family, a failure as rare as those two, 1 in 5,000, that needs one particular family would probably have been missed.
+
+## The final run
+
+At a1ef2429, which has the fixes of [the lost refresh](bugs/lost-refresh-replaces-retained-version.md) and [the omitted put](bugs/read-put-is-omitted-after-three-losses.md), 5,200 new seeds ran in 50 families. A family's first seed is the sum of 58,000 and one number from each list:
+
+- 0, 100,000,000 and 200,000,000, with 80 seeds each; 300,000,000 (retained versions) and 400,000,000 (with liars too), with 140 each.
+- The seven scenarios above; 600,000 (region faults under the goal `region`); 700,000 (under the goal `site`); 1,900,000 (under the goal `region`, with moves).
+
+They had 29,538 scheduled faults, 76,252 lost disks, 6,810 outages of a region or two sites, 3,593 refreshes of a replaced version and 131,583 successful operations.
+
+**No seed violated a safety checker, and one failed.** In seed 401958078 a refresh right after a put was refused: "group 2 has 6 of the 7 items". An overlay build showed a spare with 3 of the 6 witnesses that it needs. That is [the open bug of seed 640021](region-failover.md#further-seeds), and the seed fails alike at 55ce7038.
+
+The random faults destroy the stripes of at most two groups, so no seed reaches either fixed bug. They show only that the fixes break nothing else. `TestLostRefreshKeepsItsVersionUntilADestroy` directs the first, and tests on the records cover the second. The run also precedes a change of the workers' polling (263400be).
+
+The search for the mutation "recover from any partner" took 360 seeds. `catchup.TestGroupOfAPairWaitsForItsPartner` now catches it in 2 s, including its compilation.
