@@ -46,6 +46,8 @@ type destination struct {
 	directoryID string
 	// hasReply is true if the collector has answered the latest request of this round.
 	hasReply bool
+	// isDeferring is true if the collector did not take all frames of the latest upload.
+	isDeferring bool
 }
 
 // runRound ships the directory, and again if it learns that the collector may have lost what it had confirmed.
@@ -178,7 +180,7 @@ func (d *destination) sendFrames(
 ) error {
 	for state.size < fileSize {
 		source := io.NewSectionReader(file, state.size, fileSize-state.size)
-		frames, err := msglog.ReadFrames(file, state.size, source, requestSize)
+		frames, err := msglog.ReadFrames(file, state.size, source, d.getRequestSize())
 		if len(frames.Data) == 0 {
 			return err
 		}
@@ -191,6 +193,7 @@ func (d *destination) sendFrames(
 			path += "&" + BacklogParameter
 		}
 		reply, err := d.sendRequest(ctx, http.MethodPut, path, frames.Data)
+		d.isDeferring = err != nil || reply.Size < state.size+int64(len(frames.Data))
 		if err != nil {
 			return err
 		}
@@ -200,6 +203,15 @@ func (d *destination) sendFrames(
 		state.size, state.directoryID = reply.Size, reply.DirectoryID
 	}
 	return nil
+}
+
+// getRequestSize offers a deferring collector one frame. Each round repeats a deferred upload, so
+// full requests from all senders would occupy a collector that is already behind.
+func (d *destination) getRequestSize() int {
+	if d.isDeferring && d.willRetry {
+		return 1
+	}
+	return requestSize
 }
 
 func (d *destination) sendRequest(ctx context.Context, method, path string, content []byte) (reply AppendReply, err error) {

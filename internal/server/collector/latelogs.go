@@ -24,6 +24,8 @@ var errAfterCutoff = errors.New("the collector's disk is nearly full, and the re
 type senderPosition struct {
 	isNode                  bool
 	requestedAt, admittedAt time.Time
+	// resumedUntil is the end of the last resumptionSpan, which can take several requests.
+	resumedUntil time.Time
 }
 
 // lateLogGuard stops all logs at one log time while a late log is about to fill the disk. The audit
@@ -50,7 +52,10 @@ func (g *lateLogGuard) selectFrames(sender identity.Peer, data []byte, offset in
 	size := len(data)
 	if limit := g.cutoff; !limit.IsZero() {
 		if limit.Sub(position.admittedAt) > maxProofLag && position.requestedAt.After(limit) {
-			limit = position.requestedAt.Add(resumptionSpan)
+			position.resumedUntil = position.requestedAt.Add(resumptionSpan)
+		}
+		if position.resumedUntil.After(limit) {
+			limit = position.resumedUntil
 		}
 		size, _ = msglog.FindFrameAfter(data, offset, limit)
 	}

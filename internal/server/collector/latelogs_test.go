@@ -88,6 +88,15 @@ func TestSenderThatPausedAcrossTheCutoffShowsItsResumption(t *testing.T) {
 	require.ErrorIs(t, paused.sendUntil(copies, paused.getNextTime()), errAfterCutoff)
 }
 
+// A sender offers one frame after a deferral, and its checkpoint can be in a later one.
+func TestResumptionSpansSeveralRequests(t *testing.T) {
+	copies, paused := new(storage), newFixture(t, 0).newFrameSender(testNode, resumptionSpan/2)
+	resumptionTime := paused.getNextTime()
+	copies.lateLogs.cutoff = resumptionTime.Add(-time.Second)
+	require.NoError(t, paused.sendUntil(copies, resumptionTime.Add(resumptionSpan)))
+	require.ErrorIs(t, paused.sendUntil(copies, paused.getNextTime()), errAfterCutoff)
+}
+
 // sendAfterStopOfSites audits complete logs, of which those of siteCount sites end early. It returns
 // the result of the next frames of a running node at a nearly full collector.
 func sendAfterStopOfSites(t *testing.T, siteCount int, isDeclaredLost bool) error {
