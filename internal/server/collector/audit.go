@@ -32,7 +32,7 @@ func (s *server) runAudits(
 		switch {
 		case err == nil && report.HasBacklog:
 			pause = 0
-		case s.storage.pacer.advanceWindow():
+		case s.storage.advanceWindow():
 			pause = pacedRoundInterval
 		default:
 			pause = roundInterval

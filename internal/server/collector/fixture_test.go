@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,6 +50,8 @@ type testCollector struct {
 	stopServer         func()
 	// getSpace applies from the next start.
 	getSpace func(string) (availableBytes, totalBytes int64, err error)
+	// networkBytes counts what the collector has read from its connections.
+	networkBytes atomic.Int64
 }
 
 func newMap(t *testing.T, groupCount int) *placement.Map {
@@ -100,7 +103,7 @@ func (f *fixture) startCollector(c *testCollector, role identity.Role) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		_ = s.serveRequests(ctx, listener) // It ends with ctx.
+		_ = s.serveRequests(ctx, countingListener{listener, &c.networkBytes}) // It ends with ctx.
 	}()
 	c.server, c.address, c.stopServer = s, listener.Addr().String(), func() { cancel(); <-stopped }
 }

@@ -22,7 +22,7 @@ var errPaced = errors.New("the collector receives the backlogs in the order of t
 // large as all the others, and leave no space for those that would release it. The zero value is valid.
 type backlogPacer struct {
 	mutex sync.Mutex
-	// admittedUntil is the latest time of an old frame that is admitted.
+	// admittedUntil is the latest time of a paced frame that is admitted.
 	admittedUntil time.Time
 	// earliestDeferral is the earliest time of a frame deferred since admittedUntil changed, or zero.
 	earliestDeferral time.Time
@@ -37,13 +37,19 @@ func (p *backlogPacer) hasBacklog() bool {
 	return p.isActive
 }
 
-// selectFrames returns the admitted prefix of data, which is at offset of its segment.
-func (p *backlogPacer) selectFrames(data []byte, offset int64) ([]byte, error) {
+// selectFrames returns the admitted prefix of data, which is at offset of its segment. A frame
+// of the last pacingWindow is exempt, unless isAuditBehind.
+func (p *backlogPacer) selectFrames(data []byte, offset int64, isAuditBehind bool) ([]byte, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	size, nextTime := msglog.FindFrameAfter(data, offset, p.admittedUntil)
-	if size == len(data) || time.Since(nextTime) < pacingWindow {
+	now := time.Now()
+	if size == len(data) || !isAuditBehind && now.Sub(nextTime) < pacingWindow {
 		return data, nil
+	}
+	// A sender's clock must not move the window into the future, which would end all pacing.
+	if nextTime.After(now) {
+		nextTime = now
 	}
 	if p.isActive = true; p.earliestDeferral.IsZero() || nextTime.Before(p.earliestDeferral) {
 		p.earliestDeferral = nextTime

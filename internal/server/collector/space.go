@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -20,6 +21,8 @@ const (
 	pacingSpace = 16 << 30
 	// maxUnpacedLogBytes is the size of the unpruned logs from which backlogs are paced on any disk.
 	maxUnpacedLogBytes = 2 << 30
+	// Frames of any age are paced once 1/auditBudgetDivisor of the reserve has arrived ahead of the audit.
+	auditBudgetDivisor = 2
 	// The completion of copies leaves 1/completionDivisor of the reserve.
 	completionDivisor = 4
 	// minAuditSpace is the space without which the database of the audit would fail fatally.
@@ -136,6 +139,12 @@ func (g *spaceGuard) lacksSpace(directory string, byteCount int64) bool {
 func (g *spaceGuard) needsPacing(directory string) bool {
 	availableBytes, reserveSize := g.measureSpace(directory)
 	return reserveSize > 0 && availableBytes < pacingSpace
+}
+
+// exceedsAuditBudget reports whether byteCount bytes below directory are too many to await the audit.
+func (g *spaceGuard) exceedsAuditBudget(directory string, byteCount int64) bool {
+	_, reserveSize := g.measureSpace(directory)
+	return byteCount >= cmp.Or(reserveSize, maxReserveSize)/auditBudgetDivisor
 }
 
 // checkAuditSpace returns an error if the disk of directory is too full for an audit round.

@@ -56,6 +56,8 @@ type storage struct {
 	lateLogs lateLogGuard
 	// logBytes is the size of all copies after the last round.
 	logBytes atomic.Int64
+	// receivedBytes is the size of the frames stored since the audit last ended a round without a backlog.
+	receivedBytes atomic.Int64
 
 	mutex   sync.Mutex
 	senders map[string]*senderLog
@@ -89,11 +91,19 @@ func (s *storage) selectFrames(sender identity.Peer, data []byte, offset int64) 
 	if err != nil || s.pacer == nil {
 		return data, err
 	}
+	isAuditBehind := s.space.exceedsAuditBudget(s.directory, s.receivedBytes.Load())
 	// The audit also prunes the logs that have run ahead, so logBytes falls long before a backlog ends.
-	if s.logBytes.Load() < maxUnpacedLogBytes && !s.pacer.hasBacklog() && !s.space.needsPacing(s.directory) {
+	if !isAuditBehind && s.logBytes.Load() < maxUnpacedLogBytes && !s.pacer.hasBacklog() &&
+		!s.space.needsPacing(s.directory) {
 		return data, nil
 	}
-	return s.pacer.selectFrames(data, offset)
+	return s.pacer.selectFrames(data, offset, isAuditBehind)
+}
+
+// advanceWindow admits more frames after a round that left no backlog, and reports whether any were waiting.
+func (s *storage) advanceWindow() bool {
+	s.receivedBytes.Store(0)
+	return s.pacer.advanceWindow()
 }
 
 // reserveSpaceForLateLogs applies the result of an audit round, whose own partition is proved until auditedUntil.
@@ -126,6 +136,7 @@ func (s *storage) appendFrames(sender identity.Peer, segment msglog.Segment, off
 	stored, err := extendCopy(known, sender, segment, offset, data)
 	if err == nil && stored.size > 0 {
 		log.copies[segment.File] = stored
+		s.receivedBytes.Add(int64(len(data)))
 	}
 	return stored.size, err
 }
