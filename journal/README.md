@@ -115,6 +115,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Import and export](import-export.md)
 - [Incremental backups](incremental-backup.md)
 - [Deployment, replacement and upgrades](deployment.md)
+- [Upgrades from the released commits, and a fresh clone](upgrade-check.md)
 - [Safe defaults of import, bench and recover](safe-defaults.md)
 - [Monitoring](monitoring.md)
 - [The first line of `status` and of the page](service-summary.md)

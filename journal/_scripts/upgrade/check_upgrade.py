@@ -47,7 +47,7 @@ def format_current_time():
 
 
 def get_host(site, index):
-    return f"127.{70 + RELEASES.index(release_name)}.{site}.{index + 1}"
+    return f"127.0.{100 + 10 * RELEASES.index(release_name) + site}.{index + 1}"
 
 
 def run_command(*arguments, input_bytes=b"", exit_codes=(0,), is_quiet=False):
