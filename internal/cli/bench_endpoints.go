@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,11 +21,12 @@ import (
 // endpointFlags selects the clients of a benchmark.
 type endpointFlags struct {
 	clientFlags
-	useHTTP         bool
-	sites           []int
-	addresses       []string
-	mount           string
-	allowsPlaintext bool
+	useHTTP, useHTTP2 bool
+	sites             []int
+	addresses         []string
+	mount             string
+	allowsPlaintext   bool
+	connectionWait    time.Duration
 	// These give the floor of clients outside a local cluster.
 	topologyFile, mapFile, siteName string
 }
@@ -33,6 +35,9 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 	f.clientFlags.addFlags(command)
 	set := command.Flags()
 	set.BoolVar(&f.useHTTP, "http", false, "use the local cluster's gateways instead of the library")
+	set.BoolVar(&f.useHTTP2, "http2", false, "with --http or --address, use HTTP/2 instead of HTTP/1.1")
+	set.DurationVar(&f.connectionWait, "connection-wait", bench.DefaultConnectionWait,
+		"time after which an HTTP request without a connection fails unsent")
 	set.IntSliceVar(&f.sites, "sites", nil, "sites of the local cluster that have clients (default: all)")
 	set.StringSliceVar(&f.addresses, "address", nil, "URLs of KV v2 servers to use instead (environment: VAULT_TOKEN, VAULT_CACERT)")
 	set.StringVar(&f.mount, "mount", "secret", "KV v2 mount, for --address")
@@ -47,6 +52,9 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 
 // openEndpoints also returns, with an error, the endpoints that it opened.
 func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.Endpoint, err error) {
+	if f.useHTTP2 && !f.useHTTP && len(f.addresses) == 0 {
+		return nil, errors.New("--http2 needs --http or --address")
+	}
 	_, err = devcluster.Open(f.directory)
 	isDeployed := errors.Is(err, devcluster.ErrNoCluster) && !f.useHTTP && len(f.sites)+len(f.addresses) == 0
 	floor, err := f.loadFloor(f.configFile == "" && len(f.addresses) == 0 && !isDeployed)
@@ -70,7 +78,7 @@ func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.En
 	for _, address := range f.addresses {
 		store, err := bench.NewHTTPStore(bench.HTTPOptions{
 			Address: address, Mount: f.mount, Token: token, AuthorityFile: os.Getenv("VAULT_CACERT"),
-			AllowsPlaintext: f.allowsPlaintext,
+			AllowsPlaintext: f.allowsPlaintext, UsesHTTP2: f.useHTTP2, ConnectionWait: f.connectionWait,
 		})
 		if err != nil {
 			return endpoints, err
@@ -125,6 +133,7 @@ func (f *endpointFlags) openSiteEndpoints(ctx context.Context) (endpoints []benc
 		if f.useHTTP {
 			endpoint.Store, err = bench.NewHTTPStore(bench.HTTPOptions{
 				Address: cluster.GetGatewayURLs()[site], Mount: "secret", Token: cluster.GetToken(), AuthorityFile: cluster.GetAuthorityFile(),
+				UsesHTTP2: f.useHTTP2, ConnectionWait: f.connectionWait,
 			})
 		} else {
 			endpoint.Store, err = openConnectedClient(ctx, cluster.GetSiteClientConfigFile(site))

@@ -16,19 +16,19 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/wayward-custody/sharevault/client"
 )
 
 const (
 	maxResponseSize = 1 << 20
 	readBufferSize  = 8 << 10
+	// requestHeaderSize suffices for usual paths and tokens.
+	requestHeaderSize = 256
 	// maxConnectionCount exceeds the requests that an overloaded gateway holds. Without
 	// a limit, each late response starts a TLS handshake, which starves the generator.
 	maxConnectionCount = 1536
-	// maxConnectionWait keeps a request from starting just before its deadline, at
-	// which its connection would be closed.
-	maxConnectionWait = time.Second
+	// maxDialCount limits the concurrent dials to one server. Otherwise a burst of requests starts so many handshakes
+	// that the generator finishes none before its timeout.
+	maxDialCount = 16
 	// A connection that was idle for maxUncheckedIdleTime is used only if the server has not closed it.
 	maxUncheckedIdleTime = 20 * time.Millisecond
 	// For redialDelay after a failed dial, a request without an idle connection fails likewise. The key shares of a
@@ -36,14 +36,21 @@ const (
 	redialDelay = 10 * time.Millisecond
 )
 
+var errNoConnection = errors.New("no connection was available in time")
+
 // connectionPool sends HTTP/1.1 requests on the calling goroutine. [http.Transport] hands each request
 // to two other goroutines, whose wake-ups take CPU time from a cluster on the same machine.
 type connectionPool struct {
 	address string
+	// headers holds the lines that all requests share.
+	headers        string
+	connectionWait time.Duration
 	// tlsConfig is nil for plaintext.
 	tlsConfig *tls.Config
 	// slots holds a value for each request in flight.
 	slots chan struct{}
+	// dialSlots holds a value for each dial in progress.
+	dialSlots chan struct{}
 
 	mutex sync.Mutex
 	// idle ends with the most recently used connection.
@@ -64,10 +71,13 @@ type connection struct {
 	idleSince time.Time
 }
 
-func newConnectionPool(address *url.URL, tlsConfig *tls.Config) *connectionPool {
+func newConnectionPool(address *url.URL, tlsConfig *tls.Config, options HTTPOptions) *connectionPool {
 	pool := &connectionPool{
-		address: net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), address.Scheme)),
-		slots:   make(chan struct{}, maxConnectionCount),
+		address:        net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), address.Scheme)),
+		headers:        "Host: " + address.Host + "\r\nX-Vault-Token: " + options.Token + "\r\n",
+		connectionWait: options.ConnectionWait,
+		dialSlots:      make(chan struct{}, maxDialCount),
+		slots:          make(chan struct{}, maxConnectionCount),
 	}
 	if address.Scheme == "https" {
 		pool.tlsConfig = tlsConfig.Clone()
@@ -76,58 +86,83 @@ func newConnectionPool(address *url.URL, tlsConfig *tls.Config) *connectionPool 
 	return pool
 }
 
-// sendRequest returns the response to the encoded request, and its body. It never resends. The
-// error is [client.ErrUnavailable] if no byte of request was sent.
-func (p *connectionPool) sendRequest(ctx context.Context, request []byte) (*http.Response, []byte, error) {
-	if err := p.acquireSlot(ctx); err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+func (p *connectionPool) encodeRequest(method, target string, body []byte) []byte {
+	request := fmt.Appendf(make([]byte, 0, len(body)+requestHeaderSize), "%s %s HTTP/1.1\r\n%s",
+		method, target, p.headers)
+	if body != nil {
+		request = fmt.Appendf(request, "Content-Length: %d\r\n", len(body))
+	}
+	return append(append(request, "\r\n"...), body...)
+}
+
+// sendRequest never resends.
+func (p *connectionPool) sendRequest(ctx context.Context, method, target string, body []byte) (httpResult, error) {
+	connectionDeadline := time.Now().Add(p.connectionWait)
+	if err := acquireSlot(ctx, p.slots, connectionDeadline); err != nil {
+		return httpResult{}, fmt.Errorf("%w: %w", errUnsent, err)
 	}
 	defer func() { <-p.slots }()
-	conn, err := p.getConnection(ctx)
+	conn, err := p.getConnection(ctx, connectionDeadline)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: request was not sent: %w", client.ErrUnavailable, err)
+		return httpResult{}, fmt.Errorf("%w: %w", errUnsent, err)
 	}
 	stopCancellation := context.AfterFunc(ctx, conn.abortConnection)
-	response, body, err := conn.exchangeMessages(request)
-	if stopCancellation() && err == nil && !response.Close {
+	result, err := conn.exchangeMessages(p.encodeRequest(method, target, body))
+	if stopCancellation() && err == nil && !result.response.Close {
 		conn.idleSince = time.Now()
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.idle = append(p.idle, conn)
-		return response, body, nil
+		return result, nil
 	}
 	conn.abortConnection()
 	if err != nil {
-		return nil, nil, cmp.Or(ctx.Err(), err)
+		return httpResult{}, cmp.Or(ctx.Err(), err)
 	}
-	return response, body, nil
+	return result, nil
 }
 
-func (p *connectionPool) acquireSlot(ctx context.Context) error {
+// acquireSlot adds a value to slots before deadline.
+func acquireSlot(ctx context.Context, slots chan<- struct{}, deadline time.Time) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	select {
-	case p.slots <- struct{}{}:
+	case slots <- struct{}{}:
 		return nil
 	default:
 	}
 	select {
-	case p.slots <- struct{}{}:
+	case slots <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-time.After(maxConnectionWait):
-		return fmt.Errorf("all %d connections were busy for %s", maxConnectionCount, maxConnectionWait)
+	case <-time.After(time.Until(deadline)):
+		return errNoConnection
 	}
 }
 
-func (p *connectionPool) getConnection(ctx context.Context) (*connection, error) {
+func (p *connectionPool) takeOpenConnection() *connection {
 	for conn := p.takeIdleConnection(); conn != nil; conn = p.takeIdleConnection() {
 		if time.Since(conn.idleSince) < maxUncheckedIdleTime || !conn.isReadable() {
-			return conn, nil
+			return conn
 		}
 		conn.abortConnection()
+	}
+	return nil
+}
+
+// getConnection starts no dial after deadline.
+func (p *connectionPool) getConnection(ctx context.Context, deadline time.Time) (*connection, error) {
+	if conn := p.takeOpenConnection(); conn != nil {
+		return conn, nil
+	}
+	if err := acquireSlot(ctx, p.dialSlots, deadline); err != nil {
+		return nil, err
+	}
+	defer func() { <-p.dialSlots }()
+	if conn := p.takeOpenConnection(); conn != nil {
+		return conn, nil
 	}
 	if failure := p.dialFailure.Load(); failure != nil && time.Since(failure.failedAt) < redialDelay {
 		return nil, failure.err
@@ -187,21 +222,25 @@ func (c *connection) isReadable() bool {
 	return !errors.Is(peekErr, syscall.EAGAIN)
 }
 
-func (c *connection) exchangeMessages(request []byte) (*http.Response, []byte, error) {
+func (c *connection) exchangeMessages(request []byte) (httpResult, error) {
+	sentAt := time.Now()
 	if _, err := c.Write(request); err != nil {
-		return nil, nil, err
+		return httpResult{}, err
 	}
-	response, err := http.ReadResponse(c.reader, nil)
+	response, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // That would read all of an oversized body.
 	if err != nil {
-		return nil, nil, err
+		return httpResult{}, err
 	}
-	// The body is not closed, because that would read the remainder of an oversized one.
+	return readResult(response, sentAt)
+}
+
+func readResult(response *http.Response, sentAt time.Time) (httpResult, error) {
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseSize)+bytes.MinRead))
 	if _, err := body.ReadFrom(io.LimitReader(response.Body, maxResponseSize+1)); err != nil {
-		return nil, nil, err
+		return httpResult{}, err
 	}
 	if body.Len() > maxResponseSize {
-		return nil, nil, fmt.Errorf("response body exceeds %d bytes", maxResponseSize)
+		return httpResult{}, fmt.Errorf("response body exceeds %d bytes", maxResponseSize)
 	}
-	return response, body.Bytes(), nil
+	return httpResult{response, body.Bytes(), time.Since(sentAt)}, nil
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/net/http/httpguts"
@@ -19,12 +21,15 @@ import (
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
-const (
-	// requestHeaderSize suffices for usual paths and tokens.
-	requestHeaderSize = 256
-	// conflictMessage is what distinguishes a failed check-and-set in a response of Vault.
-	conflictMessage = "check-and-set parameter did not match"
-)
+// conflictMessage is what distinguishes a failed check-and-set in a response of Vault.
+const conflictMessage = "check-and-set parameter did not match"
+
+// DefaultConnectionWait keeps a request from starting just before its deadline, at which its connection would be
+// closed.
+const DefaultConnectionWait = time.Second
+
+// errUnsent reports that the generator had no connection for a request.
+var errUnsent = fmt.Errorf("%w: request was not sent", client.ErrUnavailable)
 
 // errMalformedValue is a wrong answer, not a refusal.
 var errMalformedValue = errors.New("value_base64 of a successful response is invalid")
@@ -38,17 +43,43 @@ type HTTPOptions struct {
 	AuthorityFile string
 	// AllowsPlaintext permits an http address on another host.
 	AllowsPlaintext bool
+	UsesHTTP2       bool
+	// ConnectionWait is the time after which a request fails unsent; 0 means [DefaultConnectionWait].
+	ConnectionWait time.Duration
+}
+
+type httpResult struct {
+	// The body of response has been read into content.
+	response *http.Response
+	content  []byte
+	// responseTime omits the wait for a connection.
+	responseTime time.Duration
+}
+
+// shedError is a gateway's refusal for overload.
+type shedError struct{ responseTime time.Duration }
+
+var shedCauses = []error{client.ErrUnavailable, client.ErrOverloaded}
+
+func (shedError) Error() string   { return "the gateway has refused the request for overload" }
+func (shedError) Unwrap() []error { return shedCauses }
+
+// requestSender is one version of HTTP.
+type requestSender interface {
+	// sendRequest takes an escaped path as target. The error is [errUnsent] if the request got no connection.
+	sendRequest(ctx context.Context, method, target string, body []byte) (httpResult, error)
+	closeIdleConnections()
 }
 
 // HTTPStore is a [Store] on a gateway or any other KV version 2 server. It never
 // resends a write.
 type HTTPStore struct {
-	connections *connectionPool
-	// dataPath is escaped, and headers holds the lines that all requests share.
-	dataPath, headers string
+	connections requestSender
+	// dataPath is escaped.
+	dataPath string
 }
 
-// NewHTTPStore returns a store that uses one HTTP/1.1 connection per request in flight.
+// NewHTTPStore returns a store that uses one HTTP/1.1 connection per request in flight, or HTTP/2.
 func NewHTTPStore(options HTTPOptions) (*HTTPStore, error) {
 	address, err := identity.ParseServerURL(options.Address, options.AllowsPlaintext)
 	if err != nil {
@@ -63,11 +94,12 @@ func NewHTTPStore(options HTTPOptions) (*HTTPStore, error) {
 	if !httpguts.ValidHeaderFieldValue(options.Token) {
 		return nil, errors.New("token has a control character")
 	}
-	return &HTTPStore{
-		connections: newConnectionPool(address, tlsConfig),
-		dataPath:    "/" + strings.TrimPrefix(address.JoinPath("v1", options.Mount, "data").EscapedPath(), "/"),
-		headers:     "Host: " + address.Host + "\r\nX-Vault-Token: " + options.Token + "\r\n",
-	}, nil
+	dataPath := "/" + strings.TrimPrefix(address.JoinPath("v1", options.Mount, "data").EscapedPath(), "/")
+	options.ConnectionWait = cmp.Or(options.ConnectionWait, DefaultConnectionWait)
+	if options.UsesHTTP2 {
+		return &HTTPStore{newStreamPool(address, tlsConfig, options), dataPath}, nil
+	}
+	return &HTTPStore{newConnectionPool(address, tlsConfig, options), dataPath}, nil
 }
 
 // Close closes the idle connections.
@@ -114,17 +146,12 @@ func (s *HTTPStore) writeValue(ctx context.Context, path string, value []byte, o
 
 // sendRequest passes the "data" member of a successful response to parseData.
 func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body []byte, parseData func(gjson.Result) error) error {
-	request := fmt.Appendf(make([]byte, 0, len(body)+requestHeaderSize), "%s %s/%s HTTP/1.1\r\n%s",
-		method, s.dataPath, (&url.URL{Path: path}).EscapedPath(), s.headers)
-	if body != nil {
-		request = fmt.Appendf(request, "Content-Length: %d\r\n", len(body))
-	}
-	//nolint:bodyclose // The pool has read the body, and owns the connection.
-	response, content, err := s.connections.sendRequest(ctx, append(append(request, "\r\n"...), body...))
+	target := s.dataPath + "/" + (&url.URL{Path: path}).EscapedPath()
+	result, err := s.connections.sendRequest(ctx, method, target, body)
 	if err != nil {
 		return err
 	}
-	switch {
+	switch response, content := result.response, result.content; {
 	case method == http.MethodDelete && response.StatusCode/100 == 2:
 		return nil
 	case response.StatusCode == http.StatusOK:
@@ -134,7 +161,7 @@ func (s *HTTPStore) sendRequest(ctx context.Context, method, path string, body [
 	case response.StatusCode == http.StatusBadRequest && bytes.Contains(content, []byte(conflictMessage)):
 		return fmt.Errorf("%w: HTTP %d: %.200s", client.ErrConflict, response.StatusCode, content)
 	case gateway.IsOverloadRefusal(response):
-		return fmt.Errorf("%w: %w: HTTP %d", client.ErrUnavailable, client.ErrOverloaded, response.StatusCode)
+		return shedError{result.responseTime}
 	case gateway.IsRefusal(response):
 		return fmt.Errorf("%w: HTTP %d: %.200s", client.ErrUnavailable, response.StatusCode, content)
 	default:

@@ -18,11 +18,15 @@ type sample struct {
 	latency    time.Duration
 	// failureTime is the actual latency of a failed request. Sample files omit it.
 	failureTime time.Duration
-	floor       time.Duration
-	outcome     outcome
-	isWrite     bool
+	// shedTime is a gateway's response time if isOverloaded. Sample files omit it.
+	shedTime time.Duration
+	floor    time.Duration
+	outcome  outcome
+	isWrite  bool
 	// isOverloaded marks a refusal by admission control. Sample files omit it.
 	isOverloaded bool
+	// isUnsent marks a request that got no connection. Sample files omit it.
+	isUnsent bool
 	// groups holds the primary groups from the nearest to the farthest; zeros without a floor.
 	groups [placement.StripeCount]placement.GroupID
 	index  uint32

@@ -69,7 +69,10 @@ func (r *runner) executeRequest(ctx context.Context, request request, scheduledA
 	result.latency = completedAt.Sub(scheduledAt)
 	result.floor, result.groups = request.endpoint.Floor.getLatency(path, request.isWrite())
 	if err != nil {
-		result.isOverloaded = errors.Is(err, client.ErrOverloaded)
+		result.isOverloaded, result.isUnsent = errors.Is(err, client.ErrOverloaded), errors.Is(err, errUnsent)
+		if shed, isShed := errors.AsType[shedError](err); isShed {
+			result.shedTime = shed.responseTime
+		}
 		result.failureTime, result.latency = result.latency, max(result.latency, r.options.Timeout)
 		r.failures.addFailure(result.outcome, fmt.Sprintf("%s: %v", path, err))
 	}

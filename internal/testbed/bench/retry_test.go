@@ -29,9 +29,9 @@ func TestOpenLoopRepeatsOnlyFailedRequests(t *testing.T) {
 func TestFailedDialDelaysTheNextOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The invalid port fails a dial without a system call.
-		pool := newConnectionPool(&url.URL{Scheme: "http", Host: "127.0.0.1:65536"}, new(tls.Config))
+		pool := newConnectionPool(&url.URL{Scheme: "http", Host: "127.0.0.1:65536"}, new(tls.Config), HTTPOptions{})
 		getLatestFailure := func() *dialFailure {
-			_, _, err := pool.sendRequest(t.Context(), nil) //nolint:bodyclose // There is no response.
+			_, err := pool.sendRequest(t.Context(), "GET", "/", nil)
 			require.ErrorIs(t, err, client.ErrUnavailable)
 			return pool.dialFailure.Load()
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -217,16 +218,32 @@ func TestFaultReportCoversRepairWindow(t *testing.T) {
 }
 
 func TestRunThroughGateway(t *testing.T) {
+	t.Run("HTTP1", func(t *testing.T) { runThroughGateway(t, 1) })
+	t.Run("HTTP2", func(t *testing.T) { runThroughGateway(t, 2) })
+}
+
+func runThroughGateway(t *testing.T, httpVersion int) {
 	// After a stall, the open loop can have all of its roughly 300 requests in progress.
 	const maxConcurrentRequestCount = 1000
 	tokens := gatewaytest.Tokens{"token": {Name: "bench", Rights: access.GetFullRights()}}
-	server := httptest.NewTLSServer(gateway.NewHandler(&clienttest.MemoryStore{}, tokens, &gatewaytest.Log{}, maxConcurrentRequestCount))
+	handler := gateway.NewHandler(&clienttest.MemoryStore{}, tokens, &gatewaytest.Log{}, maxConcurrentRequestCount)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor != httpVersion {
+			t.Errorf("request uses %s, expected version %d", request.Proto, httpVersion)
+		}
+		handler.ServeHTTP(writer, request)
+	}))
+	server.EnableHTTP2 = httpVersion == 2
+	server.StartTLS()
 	defer server.Close()
 	authorityFile := filepath.Join(t.TempDir(), "ca.pem")
 	if err := os.WriteFile(authorityFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	store, err := NewHTTPStore(HTTPOptions{Address: server.URL, Mount: "secret", Token: "token", AuthorityFile: authorityFile})
+	store, err := NewHTTPStore(HTTPOptions{
+		Address: server.URL, Mount: "secret", Token: "token", AuthorityFile: authorityFile, UsesHTTP2: httpVersion == 2,
+		ConnectionWait: time.Minute,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -30,6 +30,11 @@ type Summary struct {
 	StartDelay Percentiles `json:"start_delay_ms"`
 	// FailureTime is the time until a failed request was refused or given up.
 	FailureTime Percentiles `json:"failure_time_ms,omitzero"`
+	// Of RefusedCount, admission control has refused ShedCount, and UnsentCount got no connection.
+	ShedCount   int `json:"shed,omitzero"`
+	UnsentCount int `json:"unsent,omitzero"`
+	// ShedTime is a gateway's response time for the shed requests, without the generator's wait for a connection.
+	ShedTime Percentiles `json:"shed_time_ms,omitzero"`
 }
 
 // Window describes the requests scheduled in one interval of the measurement.
@@ -43,6 +48,8 @@ type Window struct {
 type summaryBuilder struct {
 	outcomeCounts                                [outcomeWrong + 1]int
 	latencies, floors, startDelays, failureTimes []time.Duration
+	shedTimes                                    []time.Duration
+	unsentCount                                  int
 }
 
 func (b *summaryBuilder) addSample(result *sample) {
@@ -52,6 +59,12 @@ func (b *summaryBuilder) addSample(result *sample) {
 	b.startDelays = append(b.startDelays, result.startDelay)
 	if result.failureTime > 0 {
 		b.failureTimes = append(b.failureTimes, result.failureTime)
+	}
+	if result.isOverloaded {
+		b.shedTimes = append(b.shedTimes, result.shedTime)
+	}
+	if result.isUnsent {
+		b.unsentCount++
 	}
 }
 
@@ -70,6 +83,9 @@ func (b *summaryBuilder) buildSummary(duration time.Duration) Summary {
 		Floor:              computePercentiles(b.floors),
 		StartDelay:         computePercentiles(b.startDelays),
 		FailureTime:        computePercentiles(b.failureTimes),
+		ShedCount:          len(b.shedTimes),
+		UnsentCount:        b.unsentCount,
+		ShedTime:           computePercentiles(b.shedTimes),
 	}
 }
 
