@@ -95,3 +95,59 @@ func TestSheddingLeavesAWriteTwiceTheTimeOfARead(t *testing.T) {
 		require.Equal(t, expectedCount, (limit-sheddingPolicy.minCost)/classCosts[class])
 	}
 }
+
+func TestFloodOfWritesLeavesReadsTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newFullLimiter(t)
+		for range maxLimit {
+			limiter.ReleaseSlot(t.Context(), ClassRead)
+		}
+		countAdmissions := func(class Class) (count int) {
+			for limiter.AcquireSlot(t.Context(), class) == nil {
+				count++
+			}
+			return count
+		}
+		require.Equal(t, maxLimit/classCosts[ClassWrite], countAdmissions(ClassWrite))
+		require.Equal(t, maxLimit/6, countAdmissions(ClassRead))
+	})
+}
+
+func TestWaitersOfBothClassesStartInArrivalOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewLimiter(func() time.Duration { return 0 })
+		limiter.limit = 16
+		for _, class := range []Class{ClassWrite, ClassWrite, ClassWrite} {
+			require.NoError(t, limiter.AcquireSlot(t.Context(), class))
+		}
+		for range 8 {
+			require.NoError(t, limiter.AcquireSlot(t.Context(), ClassRead))
+		}
+		started := make(chan Class, 2)
+		for _, class := range []Class{ClassWrite, ClassRead} {
+			go func() {
+				if limiter.AcquireSlot(t.Context(), class) == nil {
+					started <- class
+				}
+			}()
+			time.Sleep(time.Millisecond)
+		}
+		limiter.limit = 17
+		limiter.ReleaseSlot(t.Context(), ClassWrite)
+		synctest.Wait()
+		require.Len(t, started, 1)
+		require.Equal(t, ClassWrite, <-started)
+	})
+}
+
+func TestLimitRisesWithCompletionsWhileShedding(t *testing.T) {
+	const initialLimit, completionCount = 4800, 1600
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewLimiter(func() time.Duration { return 0 })
+		limiter.limit = initialLimit
+		limiter.RecordRefusal()
+		limiter.history.getInterval(0).completionCounts[ClassRead] = completionCount
+		limiter.advanceTime(intervalLength)
+		require.Equal(t, initialLimit+11, limiter.limit, "a sixteenth of the mean completions of an interval, and 1")
+	})
+}
