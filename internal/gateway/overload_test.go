@@ -37,6 +37,10 @@ func newSheddingHandler(t *testing.T, lastClass admission.Class) (*Handler, *gat
 	}
 	stopWaiters()
 	waiters.Wait()
+	// Shedding has lowered the share of lastClass.
+	for err := admission.ErrOverloaded; err != nil; err = limiter.AcquireSlot(canceled, lastClass) {
+		limiter.ReleaseSlot(canceled, lastClass)
+	}
 	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, log, DefaultMaxInFlightCount)
 	handler.Limiter = limiter
 	return handler, log
@@ -90,18 +94,19 @@ func TestSlowUploadsAndInvalidRequestsKeepNoSlot(t *testing.T) {
 	})
 }
 
-func TestRefusalsAboveTheirBudgetAreDelayedOnlyOverHTTP1(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		handler, _ := newSheddingHandler(t, admission.ClassWrite)
-		startedAt := time.Now()
-		for range handler.refusals.promptResponses.Burst() {
-			require.Equal(t, http.StatusServiceUnavailable, sendRequest(handler, http.MethodGet, dataRoute, "").Code)
-		}
-		require.Equal(t, http.StatusServiceUnavailable, sendHTTP2Read(t.Context(), handler))
-		require.Zero(t, time.Since(startedAt))
-		require.Equal(t, http.StatusServiceUnavailable, sendRequest(handler, http.MethodGet, dataRoute, "").Code)
-		require.Equal(t, refusalDelay, time.Since(startedAt))
-	})
+func TestOnlyLateRefusalsCloseTheirConnections(t *testing.T) {
+	for yieldTime, expectedHeader := range map[time.Duration]string{0: "", 2 * targetRefusalWait: "close"} {
+		synctest.Test(t, func(t *testing.T) {
+			handler, _ := newSheddingHandler(t, admission.ClassWrite)
+			handler.refusals = newTestRefusalQueue(1, yieldTime)
+			startedAt := time.Now()
+			response := sendRequest(handler, http.MethodGet, dataRoute, "")
+			require.Equal(t, http.StatusServiceUnavailable, response.Code)
+			require.Equal(t, yieldTime, time.Since(startedAt))
+			require.Equal(t, expectedHeader, response.Header().Get("Connection"))
+			require.Equal(t, expectedHeader != "", handler.GetLoadSource().HasRefusalBacklog())
+		})
+	}
 }
 
 func sendHTTP2Read(ctx context.Context, handler http.Handler) (status int) {

@@ -7,7 +7,7 @@ import (
 	"os"
 )
 
-// Only nodes create a gate, and they run only on Linux.
+// Only servers yield, and they run only on Linux.
 
 func openEvent() (*os.File, error) { return nil, errors.ErrUnsupported }
 
