@@ -19,7 +19,7 @@ const (
 	handshakeBurst       = 1024
 	steadyHandshakeBurst = 32
 	// backlogHandshakeRate applies to each processor during a backlog of refusals. New callers can still connect, but
-	// more connections are closed than accepted.
+	// more HTTP/2 connections are closed than accepted.
 	backlogHandshakeRate = backlogCloseRate / 2
 	// A connection that has waited for lateAcceptDelay shows an overload whose requests do not reach the client.
 	lateAcceptDelay = 100 * time.Millisecond

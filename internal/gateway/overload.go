@@ -57,7 +57,7 @@ func (e *exchange) prepareRefusal(status int) {
 	} else {
 		e.omittedCount.Add(1)
 	}
-	if e.refusals.waitForTurn() {
+	if e.refusals.waitForTurn(e.request.ProtoMajor > 1) {
 		e.writer.Header().Set("Connection", "close")
 	}
 }

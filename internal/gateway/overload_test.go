@@ -94,17 +94,25 @@ func TestSlowUploadsAndInvalidRequestsKeepNoSlot(t *testing.T) {
 	})
 }
 
-func TestOnlyLateRefusalsCloseTheirConnections(t *testing.T) {
-	for yieldTime, expectedHeader := range map[time.Duration]string{0: "", 2 * targetRefusalWait: "close"} {
+func TestOnlyLateHTTP2RefusalsCloseTheirConnections(t *testing.T) {
+	const longYieldTime = 2 * targetRefusalWait
+	for _, testCase := range []struct {
+		httpVersion    int
+		yieldTime      time.Duration
+		expectedHeader string
+	}{{1, 0, ""}, {2, 0, ""}, {1, longYieldTime, ""}, {2, longYieldTime, "close"}} {
 		synctest.Test(t, func(t *testing.T) {
 			handler, _ := newSheddingHandler(t, admission.ClassWrite)
-			handler.refusals = newTestRefusalQueue(1, yieldTime)
+			handler.refusals = newTestRefusalQueue(1, testCase.yieldTime)
+			request, response := httptest.NewRequest(http.MethodGet, "/v1/"+dataRoute, nil), httptest.NewRecorder()
+			request.ProtoMajor = testCase.httpVersion
+			request.Header.Set("X-Vault-Token", testToken)
 			startedAt := time.Now()
-			response := sendRequest(handler, http.MethodGet, dataRoute, "")
+			handler.ServeHTTP(response, request)
 			require.Equal(t, http.StatusServiceUnavailable, response.Code)
-			require.Equal(t, yieldTime, time.Since(startedAt))
-			require.Equal(t, expectedHeader, response.Header().Get("Connection"))
-			require.Equal(t, expectedHeader != "", handler.GetLoadSource().HasRefusalBacklog())
+			require.Equal(t, testCase.yieldTime, time.Since(startedAt))
+			require.Equal(t, testCase.expectedHeader, response.Header().Get("Connection"), "%+v", testCase)
+			require.Equal(t, testCase.yieldTime > 0, handler.GetLoadSource().HasRefusalBacklog())
 		})
 	}
 }

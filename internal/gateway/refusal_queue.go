@@ -10,17 +10,17 @@ import (
 	"github.com/wayward-custody/sharevault/internal/base/background"
 )
 
-// The rates are for one processor and second. See journal/refusal-priority.md.
+// See journal/refusal-priority.md.
 const (
-	// Refusals up to promptRefusalRate, which take about a tenth of the processor, never wait.
-	promptRefusalRate = 2000
 	// refusalsPerYield for each processor take 1 to 2 ms, by which they delay each step of an admitted request.
 	refusalsPerYield = 32
 	// A longer wait than targetRefusalWait shows that callers have more connections than the gateway can answer.
-	// For refusalBacklogTime after it, refusals close connections at up to backlogCloseRate.
+	// For refusalBacklogTime after it, the listener accepts few connections.
 	targetRefusalWait  = 50 * time.Millisecond
 	refusalBacklogTime = 100 * time.Millisecond
-	backlogCloseRate   = 10
+	// Late refusals close up to backlogCloseRate HTTP/2 connections a second for each processor. Each of those
+	// can hold 250 requests.
+	backlogCloseRate = 10
 	// After maxRefusalWait, a refusal no longer yields. That bounds the queue if waiting slows no caller down.
 	maxRefusalWait = time.Second
 )
@@ -29,9 +29,9 @@ const (
 // priorities, so each step of such a request would otherwise wait for one refusal on every connection or stream.
 // A waiting refusal occupies its connection or stream, which carries no further request meanwhile.
 type refusalQueue struct {
-	promptBudget, closeBudget *rate.Limiter
-	yieldProcessor            func()
-	batchSize                 int
+	closeBudget    *rate.Limiter
+	yieldProcessor func()
+	batchSize      int
 	// turn has an element while a refusal is at the head of the queue. That refusal owns passedCount.
 	turn        chan struct{}
 	passedCount int
@@ -41,9 +41,7 @@ type refusalQueue struct {
 
 func newRefusalQueue() *refusalQueue {
 	processorCount := runtime.GOMAXPROCS(0)
-	promptRate := promptRefusalRate * processorCount
 	return &refusalQueue{
-		promptBudget:   rate.NewLimiter(rate.Limit(promptRate), promptRate/10),
 		closeBudget:    rate.NewLimiter(rate.Limit(backlogCloseRate*processorCount), 1),
 		yieldProcessor: background.GetYieldFunction(),
 		batchSize:      refusalsPerYield * processorCount,
@@ -52,10 +50,7 @@ func newRefusalQueue() *refusalQueue {
 }
 
 // waitForTurn returns when a refusal may be sent, which is at once if a processor is idle.
-func (q *refusalQueue) waitForTurn() (shouldCloseConnection bool) {
-	if q.promptBudget.Allow() {
-		return false
-	}
+func (q *refusalQueue) waitForTurn(isMultiplexed bool) (shouldCloseConnection bool) {
 	queuedAt := time.Now()
 	q.turn <- struct{}{}
 	if q.passedCount++; q.passedCount%q.batchSize == 0 && time.Since(queuedAt) < maxRefusalWait {
@@ -67,7 +62,7 @@ func (q *refusalQueue) waitForTurn() (shouldCloseConnection bool) {
 		return false
 	}
 	q.backlogEnd.Store(new(now.Add(refusalBacklogTime)))
-	return q.closeBudget.Allow()
+	return isMultiplexed && q.closeBudget.Allow()
 }
 
 // HasRefusalBacklog implements [LoadSource].

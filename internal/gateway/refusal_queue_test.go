@@ -15,7 +15,7 @@ import (
 func newTestRefusalQueue(batchSize int, yieldTime time.Duration) *refusalQueue {
 	queue := newRefusalQueue()
 	queue.batchSize, queue.yieldProcessor = batchSize, func() { time.Sleep(yieldTime) }
-	queue.promptBudget, queue.closeBudget = rate.NewLimiter(0, 0), rate.NewLimiter(backlogCloseRate, 1)
+	queue.closeBudget = rate.NewLimiter(backlogCloseRate, 1)
 	return queue
 }
 
@@ -26,7 +26,7 @@ func sendRefusals(queue *refusalQueue, count int) (elapsed time.Duration, closed
 	var closed atomic.Int64
 	for range count {
 		refusals.Go(func() {
-			if queue.waitForTurn() {
+			if queue.waitForTurn(true) {
 				closed.Add(1)
 			}
 		})
