@@ -116,7 +116,7 @@ func TestFloodOfWritesLeavesReadsTheirShare(t *testing.T) {
 func TestWaitersOfBothClassesStartInArrivalOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := NewLimiter(func() time.Duration { return 0 })
-		limiter.limit = 16
+		limiter.limit = 17
 		for _, class := range []Class{ClassWrite, ClassWrite, ClassWrite} {
 			require.NoError(t, limiter.AcquireSlot(t.Context(), class))
 		}
@@ -132,7 +132,6 @@ func TestWaitersOfBothClassesStartInArrivalOrder(t *testing.T) {
 			}()
 			time.Sleep(time.Millisecond)
 		}
-		limiter.limit = 17
 		limiter.ReleaseSlot(t.Context(), ClassWrite)
 		synctest.Wait()
 		require.Len(t, started, 1)
