@@ -12,6 +12,9 @@ import (
 
 // See journal/refusal-priority.md.
 const (
+	// Over HTTP/1.1, promptRefusalRate refusals a second for each processor, which take about a tenth of it, never
+	// wait. Their callers cannot exceed one request for each connection, so a wait would only delay them.
+	promptRefusalRate = 2000
 	// refusalsPerYield for each processor take 1 to 2 ms, by which they delay each step of an admitted request.
 	refusalsPerYield = 32
 	// A longer wait than targetRefusalWait shows that callers have more connections than the gateway can answer.
@@ -29,9 +32,9 @@ const (
 // priorities, so each step of such a request would otherwise wait for one refusal on every connection or stream.
 // A waiting refusal occupies its connection or stream, which carries no further request meanwhile.
 type refusalQueue struct {
-	closeBudget    *rate.Limiter
-	yieldProcessor func()
-	batchSize      int
+	promptBudget, closeBudget *rate.Limiter
+	yieldProcessor            func()
+	batchSize                 int
 	// turn has an element while a refusal is at the head of the queue. That refusal owns passedCount.
 	turn        chan struct{}
 	passedCount int
@@ -41,7 +44,9 @@ type refusalQueue struct {
 
 func newRefusalQueue() *refusalQueue {
 	processorCount := runtime.GOMAXPROCS(0)
+	promptRate := promptRefusalRate * processorCount
 	return &refusalQueue{
+		promptBudget:   rate.NewLimiter(rate.Limit(promptRate), promptRate/10),
 		closeBudget:    rate.NewLimiter(rate.Limit(backlogCloseRate*processorCount), 1),
 		yieldProcessor: background.GetYieldFunction(),
 		batchSize:      refusalsPerYield * processorCount,
@@ -51,6 +56,9 @@ func newRefusalQueue() *refusalQueue {
 
 // waitForTurn returns when a refusal may be sent, which is at once if a processor is idle.
 func (q *refusalQueue) waitForTurn(isMultiplexed bool) (shouldCloseConnection bool) {
+	if !isMultiplexed && q.promptBudget.Allow() {
+		return false
+	}
 	queuedAt := time.Now()
 	q.turn <- struct{}{}
 	if q.passedCount++; q.passedCount%q.batchSize == 0 && time.Since(queuedAt) < maxRefusalWait {

@@ -15,7 +15,7 @@ import (
 func newTestRefusalQueue(batchSize int, yieldTime time.Duration) *refusalQueue {
 	queue := newRefusalQueue()
 	queue.batchSize, queue.yieldProcessor = batchSize, func() { time.Sleep(yieldTime) }
-	queue.closeBudget = rate.NewLimiter(backlogCloseRate, 1)
+	queue.promptBudget, queue.closeBudget = rate.NewLimiter(0, 0), rate.NewLimiter(backlogCloseRate, 1)
 	return queue
 }
 
@@ -60,4 +60,22 @@ func TestRefusalsYieldToOtherWorkAfterEachBatch(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyHTTP1RefusalsWithinTheirBudgetSkipTheQueue(t *testing.T) {
+	const promptCount, yieldTime = 3, time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		queue := newTestRefusalQueue(1, yieldTime)
+		queue.promptBudget = rate.NewLimiter(0, promptCount)
+		measureWait := func(isMultiplexed bool) time.Duration {
+			startedAt := time.Now()
+			queue.waitForTurn(isMultiplexed)
+			return time.Since(startedAt)
+		}
+		require.Equal(t, yieldTime, measureWait(true))
+		for range promptCount {
+			require.Zero(t, measureWait(false))
+		}
+		require.Equal(t, yieldTime, measureWait(false))
+	})
 }
