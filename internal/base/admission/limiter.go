@@ -286,7 +286,9 @@ func (l *Limiter) advanceTime(now time.Duration) {
 			}
 		}
 	}
-	switch congestion, runningCost := l.getCongestion(), l.getRunningCost(); {
+	congestion := l.getCongestion()
+	l.history.addCongestion(congestion)
+	switch runningCost := l.getRunningCost(); {
 	case congestion <= sheddingPolicy.targetCongestion && !l.isSheddingAt(now):
 		l.limit = maxLimit
 	case congestion <= l.policy.targetCongestion:
