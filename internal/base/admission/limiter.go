@@ -71,9 +71,6 @@ const (
 	// slowly, because the estimate of the congestion lags behind.
 	decreaseDivisor = 12
 	increaseDivisor = 24
-	// While shedding, the limit also rises by at most 1 for each completedCostPerIncrease. It would otherwise
-	// double before one slow write has shown the effect.
-	completedCostPerIncrease = 16
 )
 
 // Shedding starts if a queue reaches maxQueueingTime or maxQueueLength, or if the cluster is
@@ -275,11 +272,8 @@ func (l *Limiter) advanceTime(now time.Duration) {
 	if !l.history.advanceTime(now) {
 		return
 	}
-	increase := l.limit / increaseDivisor
 	if l.policy = &delayingPolicy; l.isSheddingAt(now) {
 		l.policy = &sheddingPolicy
-		_, completedCost := l.history.latestWindow.sumCompletions()
-		increase = min(increase, completedCost/windowIntervalCount/completedCostPerIncrease)
 		for class := range classCount {
 			for own := &l.lanes[class]; own.getLongestWait(now) > maxSheddingWait; {
 				own.endOldestWait(ErrOverloaded)
@@ -292,7 +286,7 @@ func (l *Limiter) advanceTime(now time.Duration) {
 	case congestion <= sheddingPolicy.targetCongestion && !l.isSheddingAt(now):
 		l.limit = maxLimit
 	case congestion <= l.policy.targetCongestion:
-		l.limit += increase + 1
+		l.limit += l.limit/increaseDivisor + 1
 	case runningCost <= l.limit+l.limit/2: // Otherwise the last decrease has yet to take effect.
 		l.limit = min(l.limit, runningCost)
 		l.limit -= l.limit / decreaseDivisor

@@ -139,14 +139,26 @@ func TestWaitersOfBothClassesStartInArrivalOrder(t *testing.T) {
 	})
 }
 
-func TestLimitRisesWithCompletionsWhileShedding(t *testing.T) {
-	const initialLimit, completionCount = 4800, 1600
-	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(func() time.Duration { return 0 })
-		limiter.limit = initialLimit
-		limiter.RecordRefusal()
-		limiter.history.getInterval(0).completionCounts[ClassRead] = completionCount
-		limiter.advanceTime(intervalLength)
-		require.Equal(t, initialLimit+11, limiter.limit, "a sixteenth of the mean completions of an interval, and 1")
-	})
+func TestOnlyLastingCongestionDiscardsTheEarlierThroughput(t *testing.T) {
+	const burstCount, steadyCount = 1000, 10
+	high, medium := 2*delayingPolicy.targetCongestion, delayingPolicy.targetCongestion
+	for _, testCase := range []struct {
+		name string
+		// congestions alternate between the intervals.
+		congestions  [2]time.Duration
+		expectedCost int
+	}{
+		{"lasting", [...]time.Duration{high, medium}, steadyCount * windowIntervalCount},
+		{"interrupted", [...]time.Duration{high, 0}, burstCount + steadyCount*(windowIntervalCount-1)},
+		{"at the target", [...]time.Duration{medium, medium}, burstCount + steadyCount*(windowIntervalCount-1)},
+	} {
+		var history loadHistory
+		history.getInterval(0).completionCounts[ClassRead] = burstCount
+		for index := range 2*congestedIntervalCount + 1 {
+			history.advanceTime(time.Duration(index+1) * intervalLength)
+			history.addCongestion(testCase.congestions[index%2])
+			history.getInterval(0).completionCounts[ClassRead] = steadyCount
+		}
+		require.Equal(t, testCase.expectedCost, history.estimateCost(windowLength), testCase.name)
+	}
 }
