@@ -15,6 +15,8 @@ const (
 	// After congestedIntervalCount intervals of congestion, the earlier throughput is discarded. It may stem from
 	// cheaper operations, or from a time when this client had the cluster to itself.
 	congestedIntervalCount = 20
+	// Only maxIdleCongestion ends a congestion, whose estimate varies tenfold within a second.
+	maxIdleCongestion = 10 * time.Millisecond
 	// A peak backlog that is not reached for peakLifetime is replaced by the current one.
 	peakLifetime = 2 * time.Second
 )
@@ -50,7 +52,7 @@ type loadHistory struct {
 	latestWindow, peakWindow intervalCounts
 	peakWindowCost           int
 
-	// congestedCount counts the intervals above the delaying target since the congestion last ended.
+	// congestedCount counts the intervals above the shedding target since the congestion last ended.
 	congestedCount int
 
 	peakBacklog   int
@@ -85,9 +87,9 @@ func (h *loadHistory) advanceTime(now time.Duration) bool {
 
 // addCongestion records the congestion at the start of an interval.
 func (h *loadHistory) addCongestion(congestion time.Duration) {
-	if congestion <= sheddingPolicy.targetCongestion {
+	if congestion <= maxIdleCongestion {
 		h.congestedCount = 0
-	} else if congestion > delayingPolicy.targetCongestion {
+	} else if congestion > sheddingPolicy.targetCongestion {
 		if h.congestedCount++; h.congestedCount == congestedIntervalCount {
 			for age := congestedIntervalCount + 1; age < intervalCount; age++ {
 				*h.getInterval(age) = intervalCounts{}

@@ -141,7 +141,7 @@ func TestWaitersOfBothClassesStartInArrivalOrder(t *testing.T) {
 
 func TestOnlyLastingCongestionDiscardsTheEarlierThroughput(t *testing.T) {
 	const burstCount, steadyCount = 1000, 10
-	high, medium := 2*delayingPolicy.targetCongestion, delayingPolicy.targetCongestion
+	high, medium := 2*sheddingPolicy.targetCongestion, sheddingPolicy.targetCongestion
 	for _, testCase := range []struct {
 		name string
 		// congestions alternate between the intervals.
