@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -135,6 +136,24 @@ func TestLongerRoutesCauseNoWaitBelowCapacity(t *testing.T) {
 	s.runScenario(t)
 	for _, counts := range s.seconds {
 		require.Equal(t, secondCounts{servedCounts: counts.servedCounts}, counts)
+	}
+}
+
+func TestRefusalsEndSoonAfterASlowClusterRecovers(t *testing.T) {
+	const slowStart, slowEnd, slownessFactor = 3 * time.Second, 13 * time.Second, 15
+	s := &scenario{serviceTime: time.Millisecond, writeFraction: 1.0 / 6, loadFactors: slices.Repeat([]float64{0.7}, 20)}
+	s.getRouteDelay = func(elapsed time.Duration) time.Duration {
+		s.server.mutex.Lock()
+		defer s.server.mutex.Unlock()
+		if s.server.serviceTime = s.serviceTime; elapsed > slowStart && elapsed < slowEnd {
+			s.server.serviceTime *= slownessFactor
+		}
+		return 80 * time.Millisecond
+	}
+	s.runScenario(t)
+	require.Positive(t, s.seconds[slowEnd/time.Second-1].refusedCount)
+	for _, counts := range s.seconds[slowEnd/time.Second+4:] {
+		require.Zero(t, counts.refusedCount+counts.timeoutCount)
 	}
 }
 
