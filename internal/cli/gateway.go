@@ -127,7 +127,8 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	}
 	routes := drainer.WrapHandler(
 		instrumentGateway(handler, settings, readiness, credentials, getCertificate, collectUsage))
-	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, handler.GetLoadSource()), getCertificate, routes, logger)
+	pacedListener := gateway.PaceListener(listener, handler.GetLoadSource())
+	return gateway.ServeHTTPS(ctx, pacedListener, getCertificate, routes, logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.

@@ -115,8 +115,9 @@ func TestOverloadWithRetriesIsServedAtCapacityAndEnds(t *testing.T) {
 					readCount, writeCount = readCount+counts.servedCounts[ClassRead], writeCount+counts.servedCounts[ClassWrite]
 				}
 				require.GreaterOrEqual(t, time.Duration(readCount+6*writeCount)*serviceTime, 4*time.Second*9/10)
-				require.Greater(t, float64(writeCount), 4*s.getCapacity()*s.writeFraction*0.75, "reads displace the writes")
-				require.Greater(t, float64(readCount), 4*s.getCapacity()*(1-s.writeFraction)*0.75, "writes displace the reads")
+				minCount := 4 * s.getCapacity() * 0.75
+				require.Greater(t, float64(writeCount), minCount*s.writeFraction, "reads displace the writes")
+				require.Greater(t, float64(readCount), minCount*(1-s.writeFraction), "writes displace the reads")
 				for _, counts := range s.seconds[13:] {
 					require.Equal(t, secondCounts{servedCounts: counts.servedCounts}, counts, "3 s after the overload")
 				}
