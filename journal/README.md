@@ -102,6 +102,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Overload that sustains itself](overload.md)
 - [Shedding load before callers time out](load-shedding.md)
 - [The cost of a refusal, and the queues before the limiter](cost-of-refusals.md)
+- [Refusals below admitted work, and a fair mix](refusal-priority.md)
 - [The gateway's own cost](gateway-cost.md)
 - [Baseline](baseline.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
