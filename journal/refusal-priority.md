@@ -4,7 +4,7 @@ Continues [cost-of-refusals.md](cost-of-refusals.md). Under overload with retrie
 
 ## The limit
 
-A refusal costs a gateway about 50 µs over HTTP/1.1 and 70 µs over HTTP/2, on a 2.1 GHz Xeon, of which our handler has a quarter to a third. A served operation of the mix costs it 370 to 600 µs. With 2 retries, there are 3.9 refusals for each served request at 2 × and 22 at 8 ×. To answer all of them, gateways thus need 1.3 to 1.7 and 3 to 5 times the CPU time of their full load. Without that, one of the targets must give: 90% served, or a 503 within 100 ms. Served requests now come first, and the excess fails at its connection.
+A refusal costs a gateway about 50 µs over HTTP/1.1 and 70 µs over HTTP/2, on a 2.1 GHz Xeon, of which our handler has about a quarter. A served operation of the mix costs it 370 to 600 µs. With 2 retries, there are 3.9 refusals for each served request at 2 × and 22 at 8 ×. To answer all of them, gateways thus need 1.3 to 1.7 and 3 to 5 times the CPU time of their full load. Without that, one of the targets must give: 90% served, or a 503 within 100 ms. Served requests now come first, and the excess fails at its connection.
 
 ## Where the time went
 
