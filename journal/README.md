@@ -132,6 +132,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The ageing run](ageing.md)
 - [Long verification runs](verification-runs.md)
 - [Independent check of the promises](promise-check.md)
+- [The 103 bug scripts on the release candidate](bug-script-runs.md)
 - [Making CI independent of the machine's load](test-isolation.md)
 - [Site emulation](site-emulation.md)
 - [Scheduling a local cluster](local-scheduling.md)

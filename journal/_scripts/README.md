@@ -5,7 +5,7 @@ Model testers wrote these scripts. Neither the build nor the tests use them, and
 |Directory|Content|
 |-|-|
 |`finds/`|The scripts of open bugs. Commit 4434d3a has those of the fixed ones|
-|`adapted/`|Earlier scripts and the history checker, adapted to exit code 9, to purged paths and to the stricter group recovery; and two scripts for disk faults|
+|`adapted/`|Earlier scripts and the history checker, adapted to [changed interfaces](../bug-script-runs.md#adapted-copies); and two scripts for disk faults|
 |`versions-timing/`|Times the operations on [retained versions](../rollback.md) through each interface|
 |`upgrade/`|[Upgrades](../upgrade-check.md) a deployed cluster of an earlier release by the changelog, and checks it|
 |`harnesses/`|Loads and checkers|
