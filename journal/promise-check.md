@@ -1,6 +1,6 @@
 # Independent check of the promises
 
-Four models that wrote none of the system checked it in turn. The first three listed the promises from the
+Five models that wrote none of the system checked it in turn. The first three listed the promises from the
 brief, the README and `docs/` only. The lists, and each pass or fail label, are model-labelled.
 
 The first two used a Python program outside the repository, which is lost; their findings are
@@ -162,6 +162,80 @@ The review ran 2,350 seeds. Three failed, also with the former checkers:
   nodes asked again at every sweep. The retry time now survives that commit.
 - **200000262 still fails.** A put stalls for over 2 s, apparently at two lying relays, and the seed's eightfold
   node clock fences it after 1.9 s instead of 15 s. Its second attempt then reaches the timeout as indeterminate.
+
+## Check of the third release
+
+A fifth model listed the promises of the manual at 55ce7038 and of the changelog since 4434d3a. The program already
+covered retained versions and the outage of a region. These were added; the last seven form the scenario `unattended`,
+which deletes the authority's key before its first fault.
+
+|Promise|Name|Evidence|
+|-|-|-|
+|A region that is lost for good is rebuilt on 4 sites|`region-loss`, `any-8`|Its disks are wiped under load, and `rebalance --lost-site` follows. Each write-once path reads meanwhile, each request succeeds afterwards, and each secret ends on 16 nodes|
+|Logins work without a region, and a revocation binds each gateway in 30 s|`logins`|AppRole and JWT. Four kinds of revocation during the partition; each gateway is asked 30 s later and after the heal|
+|A provisioner replaces only dead nodes of its site|`joins`|15 joins; refusals for a running node, another site, a site's outage and a used token; no failed request; the audit|
+|Dead disks do not add up to a secret|`dead-disks`|`recover` on each of the 15 kept disks. No write has 8 shares there, although some unchanged secrets lost 8 holders|
+|Gateways rebuild stripes beyond local repair|`automatic-rebuild`|4 disks of one group are wiped, and no `rebuild` runs|
+|An increment misses no change|`increments`|A chain of 6 backups, 5 of them under load, is imported into a second cluster and compared with each final read|
+|Rate limits|`rate-limits`|Each gateway admits the burst, and at most the rate beyond it|
+|Overload answers 503|`overload`|4,096 puts at once. Each refusal has `Retry-After: 1` and no effect, and each request succeeds 2 s later|
+|`rollback` restores once|`rollback`|An overwritten and a deleted secret, rolled back twice|
+
+Still without evidence here: logins by certificate, the limits of roles, networks and daily joins, the pieces on dead
+disks, a restore by time, the expiry of a replaced version, `access query`, certificate renewal, a change of the goal,
+and the lists that the report prints.
+
+`region-audit` now reads an audit between the outages and the loss, because a lost region leaves a documented gap. It
+still demands `proved` for each claim, and all puts until then. That change had no second reader.
+
+### Runs
+
+These are all the runs, on 8 cores of a machine with other work. **None had a wrong answer or lost data.** A run is
+"shared" if a second cluster used the same 8 cores; it then also had its files on the machine's one disk. The others
+kept their files in memory, except the control of 135 s. The binaries were built without cgo.
+
+```sh
+go run -C promisecheck . --binary "$PWD/bin/sharevault" --scenario site    # or unattended
+go run -C promisecheck . --binary "$PWD/bin/sharevault" --scenario region --survival-goal region    # or site
+```
+
+|Scenario|Commit|Cores|Seconds|Answered|Result|
+|-|-|-|-|-|-|
+|`unattended`, `--rate 60`|55ce7038|Shared, at idle priority|66||Aborted by an error of the new step: `node list` exits with 4 in a site's outage|
+|The same|55ce7038|The same|766|35,048|16 of 17. `overload` was `STARVED`: one CLI write after the surge was refused, while CLI reads took up to 11 s|
+|`region`, goal `region`|0453d40d|Shared|37||Aborted by a wrong JSON field in the new step|
+|The same|0453d40d|Shared|507|99,224|14 of 14|
+|`region`, goal `site`|0453d40d|Shared|315|58,433|14 of 14|
+|`site`|263400be|Shared|1,046|230,680|30 of 31. `one-site-down` was `STARVED`: 81 of 13,155 requests failed during the site's rebuild|
+
+Those 81 came with the cores 5% idle, most of them as `overloaded` at one gateway. The rebuild doubles its concurrency
+until it measures a delay: it sent 8 orders of 256 stripes in 2 s, the refusals began, and the next order came 5 s later.
+So a bulk job's start can cause refusals where processors are scarce. No change was tried.
+
+### Campaigns
+
+Each has `--rate 200 --keys 500 --refresh-rate 5 --seed 1`. "Regions" adds `--faults region --interval 60s --duration 6m
+--changes ''`, on 3 regions of 2 sites. "All" has every default fault and change, `--duration 12m`, and `dev up --netns
+--sites 5`. Each history was linearizable, and each key read at the end.
+
+|Faults|Commit|Cores|Answered with quorums|Result|
+|-|-|-|-|-|
+|Regions, goal `region`|0453d40d|Shared for half|62,363 of 62,546 (99.71%)|Pass; PROVED|
+|Regions, goal `site`|0453d40d|Shared|58,628 of 59,681 (98.24%)|**Exit code 1**; PROVED|
+|Its first 135 s, with each failure logged|0453d40d|Shared|23,914 of 24,483 (97.68%)|**Exit code 1**|
+|The same, as a control|0453d40d|Alone|24,431 of 24,473 (99.83%)|Pass|
+|All: 120 faults, 5 changes|263400be|Shared|139,454 of 141,818 (98.33%)|**Exit code 1**|
+|All: 145 faults, 9 changes, with each failure logged|0fc9bf0e|Alone|142,938 of 142,954 (99.989%)|Pass|
+
+The audits after "all" ended with gaps, `secrecy` included: a whole site lost its logs beside other lost disks. The failed
+run of "all" had three bursts of 600 to 800 failures, one of them during a compilation on the same cores.
+
+**Why region campaigns fail on few cores.** In the logged run, most failures began in the 15 s after a killed region
+restarted, with the cores 1% idle. In the control, the load took about 2 cores, and the 10 s after that restart took
+4.5: 20 nodes start and catch up, and handed-off stripes return. On one machine that work takes the processors of the
+surviving sites too, which separate machines do not. The control's only failures were refusals just after a region's
+return, which the campaign counts against the cluster. An earlier run that answered 81% on 3 busy cores had less than
+that peak; its log is lost, so the same cause is an inference.
 
 ## The two earlier checks
 
