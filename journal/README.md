@@ -107,7 +107,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Baseline](baseline.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
 - [What the correctness fixes cost together](cost-of-fixes.md)
-- [The full-size runs](scale.md)
+- [The first two full-size runs](scale.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 
 ## Interfaces and operation
 

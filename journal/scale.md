@@ -1,6 +1,6 @@
 # The full-size runs
 
-[The docs](../docs/benchmarks-scale.md) have the results of the second run. Those of the first are in that page's history, at commit `bccd749`.
+The results of the first run are in `docs/benchmarks-scale.md` at commit `bccd749`, and those of the second at `55ce7038`. [The third](where-the-time-goes.md) has its own entry.
 
 ## First run
 

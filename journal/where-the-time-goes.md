@@ -17,3 +17,83 @@ Nothing needed a fix. But a node has 4,900 items there instead of 1.87 million, 
 ## The question for many machines
 
 Does the read p99 hold at 20,000 reads and 4,000 writes a second on 40 million secrets, while full nodes are repaired, when each node has its own CPUs and disk and almost nothing batches? And where does the time go then: in computing, sending, the disk or waiting?
+
+## The table
+
+One run at 807255cb: 600 nodes, 60 gateways and 40 million secrets on 236 virtual machines with 1,082 vCPUs, for 41 minutes and 738 core-hours. [The manual](../docs/benchmarks-scale.md) has the layout and every latency window. Each machine sampled `/proc` once a second ([sampler](_scripts/machine-time/sampler.py)). `status` was polled every 3.5 s, which is the resolution of the repair rows.
+
+The shares are means over the phase's machines, up to its 90% mark. "Compute" is user time. "Send" is kernel and interrupt time, which is mostly sockets, the tunnel and wake-ups, but includes the system calls of the store. "Disk" is I/O wait. "Stolen" is time for which the host withheld the vCPU.
+
+|Phase|Took|Limit|Half; 90%; last|Compute|Send|Disk|Stolen|Idle|The last ones|
+|-|-|-|-|-|-|-|-|-|-|
+|**A read during a rack's repair**|**60 ms; slowest 1% 307**|26; 41|Gateways' own p99: 181; 295; 5,000 ms|17%|39%|1%|11%|32%|Slower machines. One gateway of 60, with 59% stolen, has 63% of the slowest 1%|
+|The nodes of 1 vCPU meanwhile||||20%|39%|3%|14%|24%|None stands out: the worst group is asked by 7% of the slowest reads, and any by 3%|
+|A write meanwhile|397 ms; over 1% refused|144; 232|||||||The same gateways|
+|Rack A, 4 vCPUs a node, 9.7 million items|71 s|4.7 s|64; 71; 71 s|16%|22%|3%|17%|42%|Waiting for others. The last group has members with 54 and 57% stolen|
+|Rack C, 4 vCPUs, 10.0 million|117 s|4.8 s|51; 106; 117 s|12%|18%|1%|19%|49%|The same. The last group has five members with 33 to 62%; the first, at 47 s, none above 22%|
+|Rack B, 2 vCPUs, 9.7 million|148 s|6.8 s|145; 145; 148 s|21%|28%|2%|21%|28%|No tail. Each group has a member with 45 to 53% stolen|
+|Rack D, 1 vCPU, 10.0 million|254 s|11 s|223; 244; 254 s|35%|37%|1%|10%|17%|More work: the last group has a tenth more items. The machines are busy|
+|Preload of 40 million, storage machines of 1 vCPU a node|866 s|22 s|Generators: 718; 795; 866 s|33%|33%|1%|11%|22%|Slower machines (correlation with stolen time 0.6). Six slow ones were restarted on idle machines, and the last is one of them|
+|Read of all secrets, the same machines|158 s|2 s|Generators: 88; 106; 158 s|25%|33%|1%|11%|30%|A slower machine: 62% stolen, against a median of 7%|
+
+The repair rows count the 45 surviving nodes of the site.
+
+**The limits.**
+
+- A request's limit is its [floor](../docs/load-testing.md#what-is-measured), the round trips that the protocol needs.
+- A repair's is 2.7 s of detection and delay, plus the [38 µs of an item](repair-30-seconds.md#roofline) on all vCPUs of the 45 survivors. The default pace deliberately takes 24 s.
+- The bulk phases divide the CPU time of a minimal program with the same fan-out, TLS and syncs by the 1,040 vCPUs of nodes and clients: 0.58 ms for a write and 0.05 for a read, at saturation.
+
+**No phase is within twice its limit.** The median read is at 2.3 times, its p99 at 7.5, and the best repair at 15.
+
+## What the machines wait for
+
+**A read waits for a CPU, somewhere on its path.** A UDP echo ran from each client machine to random storage machines. In rack A's repair it exceeded the minimum of its pair by 5.8 ms at the median, 31 at p90, 141 at p99 and 294 at p99.87. A read needs the slowest of 8 replies, so its median should be near the floor plus the echo's p92, and its p99 near the floor plus the echo's p99.87. That predicts about 60 and 335 ms, and the reads took 60 and 307. So the reads are no slower than 8 bare echoes on these machines. The echo shares the vCPUs with the product, so this does not clear the product of causing the queues:
+
+|Load|Busy, storage machines of 1 vCPU a node|Echo p50; p90; p99|Read p50; p99|
+|-|-|-|-|
+|24,000 a second through gateways|59%|5.8; 31; 141|60; 307|
+|The same through the library, without gateways and their background work|57%|3.4; 27; 157|51; 289|
+|6,000 a second through the library|41%|1.1; 12; 102|37; 199|
+
+A quarter of the load removes two thirds of the median's excess, and only 40% of the tail's. Stolen time was 14% in all three. On the worst machines it was 60 to 70% for minutes.
+
+Nodes and gateways used about 240 vCPUs at the design load, with the preload's backlog, and the tunnels 120 more. The minimal program would need 47. In a node's profile, system calls are 30% and the Go scheduler 27%, because almost every message arrives alone.
+
+**A repair waits for the slowest member of its group.** On 4 vCPUs the machines were 42 to 49% idle, and the 9 nodes of a group ended within 14 s of each other while the groups differed by 70 s. In a node's execution trace, repair's goroutines waited 32 s for calls to other members in 2 s, 6.6 s of the blocked time were in `claimSlots`, and reads from disk took 0.06 s. Every step binds its spare at all members, so one starved member paces all owners. The rehearsal's group, with at most 27% stolen, took 27 s.
+
+## Hard cases that the run found
+
+|Case|Measurement|Outcome|
+|-|-|-|
+|Senders repeat deferred uploads|Each collector received 310 to 350 MB/s and stored under 90. With the collectors down, the retries were 22% of a starved node's CPU time, and their allocation drove garbage collection|Fixed in 14b1de9d. Not measured again at this size|
+|A slow collector fills its disk|The preload was 15 times the design's writes. One collector's proof stopped after 85 s, with 21 GB of logs and no free space. The others were 5.5 minutes behind after 7.5|Paced since 2dcb37ec. A disk that is already full is a known issue|
+|A saturating import beside starved machines spends redundancy|Without any fault, it left 3.4 million stripes handed off, 1.3 million without a spare, and caused 36 million rebuilt items. Starved nodes reached 1.06 GB, and left and rejoined their groups|Open, as the known issue about overload. Nothing was lost|
+|Handoffs barely return|200 to 300 a second in the rehearsal. At full size 3.3 million were left at the end|An idle gateway is [faster since 263400be](handoff-returns.md). Under load, it needs one ballot for many keys|
+|Renewal does not yield to reads|The rehearsal's probe had a p99 of 70 ms beside it, and 52 without|Kept: it protects against loss|
+|A region returns|In the next 20 s, 3.7% of the reads were refused, nearly all at 6 of 40 gateways, while the nodes' user time rose by half|Open, as overload|
+
+The collectors were stopped 8 minutes into the preload and then paused, so every latency window lacks log shipping, and **the audit of this run is not proved**. The gateways ran 7ab088f8 with the first form of the upload fix. All windows have the preload's backlog: I expected it to drain in 10 minutes, and it did not.
+
+Two observations are unexplained. One generator stored almost nothing for 80 s within one key range, on a machine with up to 60% stolen. And `status` counted up to 7 retired holders of a write, where the four racks can account for 4; starved members that left their epochs probably count too, which only causes refreshes.
+
+## The rehearsal
+
+48 machines with 220 vCPUs, 120 full nodes, at 55ce7038, for 62 core-hours. Outside the tested site, five members of one group shared a machine.
+
+|Figure|Result|
+|-|-|
+|Read p50; p99, quiet and in the repair|43; 130 and 42; 108 ms. Through the library without gateways, 32; 80|
+|Echo p50; p99|2.3; 29 ms|
+|A full node rebuilt on 4 vCPUs|27 s|
+|Failed or wrong|0|
+|Audit|Proved, 8 to 19 s behind when sampled, also in the preload of 19,000 writes a second|
+
+It missed the latency target, so by itself it did not justify the full size. I ran that to find the hard cases above. My wrong guess was that its 840,000 handoffs came from the shared machines and would not recur.
+
+## What stands in the way
+
+1. **Messages.** The machines are busy with sending, and a read is 16 messages. Fewer need a relay in each site, which would let one process see a group's shares in transit unless they are sealed for the client. That is a new protocol.
+2. **Claims at every member.** A repair that binds a spare at a quorum, without the slowest member, might take the 47 s of rack C's best group instead of 117. That changes the [one-slot rule](one-slot.md).
+3. **A starved gateway** can only be avoided by its callers. Each generator here had one gateway; a load balancer that probes latency would remove most of the slowest 1%. That was not measured.
+4. **Hosts with less stolen time.** The same code has a p99 of 46 ms with 600 processes on one quiet machine, at a twentieth of the load. Whether the target holds at the full load on dedicated hosts is still unknown.
