@@ -50,7 +50,7 @@ SECRET_COUNT=2000 CONCURRENCY=512 DURATION=8s GATEWAY_CORES=2-3 HTTP2=true \
 
 No answer was wrong, and no request failed from 3 s after an overload. **The capacities vary twofold, and were lower after the change, which flatters its percentages.** At 8 × over HTTP/1.1, writes rose from 128–159 to 213–260 a second, and reads fell from 2,050–2,230 to 1,100–1,280: the same work in another mix. Over HTTP/2, writes rose from 28–50 to 282–340 a second, and reads did not fall. An earlier series, without the discarded estimate, had capacities of 1,479 to 2,498 before and 1,412 to 2,537 after; at about 2,300, it served 78 to 100% of the reads and 47 to 77% of the writes at 8 ×. The changes act only on waiting or refused operations, and the closed loops whose limiters were logged had waiters only in runs with refusals, so the lower capacities are probably noise. No further series confirmed that.
 
-**Costs.** A closed loop with a mean latency above 500 ms can start the shedding while it connects, and then stays in it. Its reads are now refused too: 400 workers at 570 ms had 0 to 1,936 refusals in 6 s, against 0 to 368. In the table's closed loops, 4 of 12 had a failure, both before and after. A flood of writes leaves reads a sixth of the limit, not half. During a backlog of refusals, a health check on a new connection competes for 5 handshakes a second for each processor.
+**Costs.** A closed loop with a mean latency above 500 ms can start the shedding while it connects, and then stays in it. Its reads are now refused too: 400 workers at 570 ms had 0 to 1,936 refusals in 6 s, against 0 to 368. In the table's closed loops, 4 of 12 had a failure, both before and after. A flood of writes leaves reads a sixth of the limit, not half. During a backlog of refusals, a health check on a new connection competes for 5 handshakes a second for each processor. In virtual time, a cluster that pauses for 0.8 to 3 s at 30 or 70% of its capacity causes 6 to 94% more failed attempts than at dbe17b04 (18 settings, one run each), and the last of them comes at most 1 s later.
 
 ## What stands in the way
 
