@@ -41,7 +41,7 @@ one run each. The host withheld much CPU time, and far more in the second run, w
 |The former rule, on `3353e12`|82|755|56, 78, 294|
 |`3353e12`|289|338|63, 1,600, 569|
 
-No request failed, and no answer was wrong. The comparison needs three runs each without steal time.
+No request failed, and no answer was wrong. Three later runs of `263400be` with 2 to 43 s of steal [confirmed the rate](../docs/benchmarks-repair.md#return-of-handoffs): 337, 315 and 330 a second, at a read p99 of 85 to 105 ms. So the throttle has under half of the former rate, and a third of its p99. The former rule was not run again.
 
 ## A backlog on many machines
 
