@@ -193,3 +193,5 @@ They had 29,538 scheduled faults, 76,252 lost disks, 6,810 outages of a region o
 The random faults destroy the stripes of at most two groups, so no seed reaches either fixed bug. They show only that the fixes break nothing else. `TestLostRefreshKeepsItsVersionUntilADestroy` directs the first, and tests on the records cover the second. The run also precedes a change of the workers' polling (263400be).
 
 The search for the mutation "recover from any partner" took 360 seeds. `catchup.TestGroupOfAPairWaitsForItsPartner` now catches it in 2 s, including its compilation.
+
+The same 50 families then ran 5,200 further seeds, from the offset 59,000, on the release's code (ba0b2dce). None violated a safety checker. Seed 100659013 failed with the same refused refresh.
