@@ -24,6 +24,10 @@ The machine had 32 cores, and other jobs on its processors and its one disk.
 |3|96cacd6|100 to 330|Failed on one condition: 5 stripes were beyond local repair for 10 s. All else passed, with 215,696 of 215,696 operations answered|
 |4|a78bb61, without cgo|50 to 150|**Passed**, with the seed of run 3. No event ended more than 0.7 s late, against 4.0 s in run 3|
 |5|2e40c69, without cgo|25 to 150|**Passed**: 215,641 of 215,641 answered, PROVED, collector lag at most 17 s, 5 racks repaired in 7.7 s|
+|6|55ce7038, without cgo; joins, on 8 cores and a shared disk|About 400|**Failed** on one condition: 216,147 of 218,072 answered (99.12%). Events were up to 20 s late. Every history was linearizable, and the audit PROVED|
+|7|62b1c3ef, without cgo; joins, on 8 cores and in memory|Not recorded|**Passed**: 300 joins without the authority's key, 217,918 of 217,918 answered, PROVED, collector lag at most 18 s, 5 racks repaired in 18.1 s|
+
+Runs 6 and 7 were `dev age --seed 3`. A second cluster ran on the cores of run 6, at idle priority, which does not limit its I/O; the latest events fell into its offline recovery. That run did not log when operations failed, so the cause is an inference. Each event now logs that count. The code also changed between the two, though not for this failure.
 
 Runs 1 and 2 ran beside each other and three more of these clusters, at a CPU pressure of 88% and an I/O pressure of 97%. Repair then fell behind a death every 15 s, and third losses followed. That was a mistake in the use of the machine, and shows what the fixed schedule is for: it fails when repair does not keep up.
 

@@ -191,8 +191,8 @@ still demands `proved` for each claim, and all puts until then. That change had 
 ### Runs
 
 These are all the runs, on 8 cores of a machine with other work. **None had a wrong answer or lost data.** A run is
-"shared" if a second cluster used the same 8 cores; it then also had its files on the machine's one disk. The others
-kept their files in memory, except the control of 135 s. The binaries were built without cgo.
+"shared" if a second cluster used the same 8 cores; before 0fc9bf0e, each run also had its files on the
+machine's one disk, and from then on in memory. 62b1c3ef has the final product code, and its runs had 8 to 10 cores.
 
 ```sh
 go run -C promisecheck . --binary "$PWD/bin/sharevault" --scenario site    # or unattended
@@ -207,8 +207,16 @@ go run -C promisecheck . --binary "$PWD/bin/sharevault" --scenario region --surv
 |The same|0453d40d|Shared|507|99,224|14 of 14|
 |`region`, goal `site`|0453d40d|Shared|315|58,433|14 of 14|
 |`site`|263400be|Shared|1,046|230,680|30 of 31. `one-site-down` was `STARVED`: 81 of 13,155 requests failed during the site's rebuild|
+|`region`, goal `region`|62b1c3ef|Shared|395|81,937|14 of 14|
+|`unattended`|62b1c3ef|Alone|308|67,406|15 of 17, by an error of the check: see below|
+|`region`, goal `site`|62b1c3ef|Shared|492|96,490|**Aborted** during the loss of the region, after 5 minutes. The checks of the outages and histories passed|
+|`site`|62b1c3ef|Shared|900|194,452|**Interrupted** for lack of time, in the restart of all sites. The histories and the windows until then passed|
 
-Those 81 came with the cores 5% idle, most of them as `overloaded` at one gateway. The rebuild doubles its concurrency
+In `unattended`, an indeterminate put took effect after the final read, which came 4 s later and found nothing. That is
+permitted, but `any-8` and `increments` compare later state with that read. The final reads now wait 30 s. That change
+has had no run and no second reader.
+
+The 81 failures of the first `site` run came with the cores 5% idle, most of them as `overloaded` at one gateway. The rebuild doubles its concurrency
 until it measures a delay: it sent 8 orders of 256 stripes in 2 s, the refusals began, and the next order came 5 s later.
 So a bulk job's start can cause refusals where processors are scarce. No change was tried.
 
@@ -224,6 +232,7 @@ Each has `--rate 200 --keys 500 --refresh-rate 5 --seed 1`. "Regions" adds `--fa
 |Regions, goal `site`|0453d40d|Shared|58,628 of 59,681 (98.24%)|**Exit code 1**; PROVED|
 |Its first 135 s, with each failure logged|0453d40d|Shared|23,914 of 24,483 (97.68%)|**Exit code 1**|
 |The same, as a control|0453d40d|Alone|24,431 of 24,473 (99.83%)|Pass|
+|The whole run again|0fc9bf0e|Beside the tests of `.ci/run`|59,587 of 59,769 (99.70%)|Pass; PROVED|
 |All: 120 faults, 5 changes|263400be|Shared|139,454 of 141,818 (98.33%)|**Exit code 1**|
 |All: 145 faults, 9 changes, with each failure logged|0fc9bf0e|Alone|142,938 of 142,954 (99.989%)|Pass|
 

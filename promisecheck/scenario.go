@@ -134,8 +134,12 @@ func (s *scenario) storeSecrets() {
 	}
 }
 
+// settlementDelay is twice the time after which a worker has completed or fenced an indeterminate write.
+const settlementDelay = 30 * time.Second
+
 // readEveryPath records the final reads. No write may follow on the paths of the load.
 func (s *scenario) readEveryPath() {
+	s.sleepFor(settlementDelay) // The disks and backups are compared with these reads.
 	s.recorder.executeForPaths(operation{Kind: kindGet, IsFinal: true}, s.recorder.listWrittenPaths())
 	s.readReplacedVersions()
 }
