@@ -1,5 +1,7 @@
 # Refusals below admitted work, and a fair mix
 
+**Not shipped.** The design is at ba0b2dce, and was [reverted](#why-it-was-reverted).
+
 Continues [cost-of-refusals.md](cost-of-refusals.md). Under overload with retries, few writes were served, failures took 0.8 to 2 s at the p99, HTTP/2 collapsed at 8 times the capacity, and spares were spent.
 
 ## The limit
@@ -58,3 +60,18 @@ No answer was wrong, and no request failed from 3 s after an overload. **The cap
 - **Spares:** a trace of each use showed two causes. A node that shares a core with 39 others is silent for long enough to be suspected. And for some seconds after an overload, writes avoid nodes that were late in it. Neither is specific to the gateway, and neither is fixed.
 - **Writes at 2 × when nodes lack CPU time:** pings were 20 ms late while 400 writes ran for over 2 s, because a ping needs no sync. Shedding then starts after 2 to 3 s, and the abandoned writes are settled outside the limiter. A signal from the votes' delay was not built, because it would also throttle a cluster with slow disks.
 - **Reads a second:** at saturation, a read cost a gateway 154 µs: 17% in system calls, 8% in combining shares, 8% in decoding, 5% in parsing HTTP, and 5% in the access log. Twice the throughput cannot come from parts of that size; see [gateway-cost.md](gateway-cost.md).
+
+## Why it was reverted
+
+The tester's script `overload-with-retries-collapses` has its own generator, 120 nodes in 12 sites on 5 vCPUs, and 20 s of overload, where the benchmark above has 50 nodes and 8 s. Three alternating runs on an idle machine:
+
+|At twice the closed-loop capacity|55ce7038|With this design|
+|-|-|-|
+|Capacity, a second|1,048, 1,560, 1,319|1,463, 1,428, 1,420|
+|Served from 3 s on, a second|1,835, 2,648, 2,371|1,156, 1,278, 1,213|
+|Operations that failed after their retries|13, 15, 9%|50, 46, 49%|
+|Attempts without a connection|0|17,583, 14,752, 17,393|
+
+Throughput fell from 2,300 to about 800 a second between seconds 2 and 7, and then recovered slowly. The script does not count writes apart, so part of the earlier total is a cheaper mix. But even with every failure a write, the earlier code served all reads, and this design served half of them. The short benchmark ended where the decline began. Which of the changes causes it was not isolated; the discarded throughput estimate is the first suspect. Reads are the main job, so all of the gateway and admission changes were reverted, and those of the generator kept.
+
+The final promise checks, bug scripts, simulation seeds and rack-loss runs that other entries record at ba0b2dce or 62b1c3ef precede this revert.

@@ -127,8 +127,7 @@ func runGateway(ctx context.Context, drainer gateway.Drainer, settings *config.G
 	}
 	routes := drainer.WrapHandler(
 		instrumentGateway(handler, settings, readiness, credentials, getCertificate, collectUsage))
-	pacedListener := gateway.PaceListener(listener, handler.GetLoadSource())
-	return gateway.ServeHTTPS(ctx, pacedListener, getCertificate, routes, logger)
+	return gateway.ServeHTTPS(ctx, gateway.PaceListener(listener, handler.Limiter), getCertificate, routes, logger)
 }
 
 // validateMonitoringTokens reports at start-up what would otherwise fail every scrape.

@@ -61,18 +61,17 @@ type Handler struct {
 	// start is logged and its body is parsed.
 	Limiter *admission.Limiter
 
-	store               Store
-	tokens              TokenVerifier
-	log                 AccessLog
-	maxInFlightCount    int64
-	inFlightCount       atomic.Int64
-	listingCount        atomic.Int64
-	anonymousLimiter    *rate.Limiter
-	refusalRecordBudget *rate.Limiter
-	refusals            *refusalQueue
-	omittedCount        atomic.Int64
-	patches             patchQueues
-	meter               *usage.Meter
+	store            Store
+	tokens           TokenVerifier
+	log              AccessLog
+	maxInFlightCount int64
+	inFlightCount    atomic.Int64
+	listingCount     atomic.Int64
+	anonymousLimiter *rate.Limiter
+	refusals         refusalBudgets
+	omittedCount     atomic.Int64
+	patches          patchQueues
+	meter            *usage.Meter
 	// logins is nil until [Handler.EnableLogins].
 	logins *login.Service
 }
@@ -83,11 +82,10 @@ type Handler struct {
 func NewHandler(store Store, tokens TokenVerifier, log AccessLog, maxInFlightCount int) *Handler {
 	return &Handler{
 		store: store, tokens: tokens, log: log, maxInFlightCount: int64(maxInFlightCount),
-		anonymousLimiter:    rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond),
-		refusalRecordBudget: rate.NewLimiter(refusalRecordsPerSecond, refusalRecordsPerSecond),
-		refusals:            newRefusalQueue(),
-		patches:             patchQueues{queues: map[string]*patchQueue{}},
-		meter:               usage.NewMeter(),
+		anonymousLimiter: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond),
+		refusals:         newRefusalBudgets(),
+		patches:          patchQueues{queues: map[string]*patchQueue{}},
+		meter:            usage.NewMeter(),
 	}
 }
 

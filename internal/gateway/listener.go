@@ -18,9 +18,6 @@ const (
 	burstRefillTime      = 10 * time.Second
 	handshakeBurst       = 1024
 	steadyHandshakeBurst = 32
-	// backlogHandshakeRate applies to each processor during a backlog of refusals. New callers can still connect, but
-	// more HTTP/2 connections are closed than accepted.
-	backlogHandshakeRate = backlogCloseRate / 2
 	// A connection that has waited for lateAcceptDelay shows an overload whose requests do not reach the client.
 	lateAcceptDelay = 100 * time.Millisecond
 	// maxAcceptDelay bounds the wait in the kernel's accept queue under overload. In a
@@ -28,12 +25,10 @@ const (
 	maxAcceptDelay = time.Second
 )
 
-// LoadSource is the state of a gateway that [PaceListener] uses.
+// LoadSource is the part of [admission.Limiter] that [PaceListener] uses.
 type LoadSource interface {
 	IsOverloaded() bool
 	IsShedding() bool
-	// HasRefusalBacklog reports whether the established connections carry more requests than can be refused in time.
-	HasRefusalBacklog() bool
 }
 
 // pacedListener limits the rate of handshakes under overload. Callers open a connection for each late
@@ -43,8 +38,8 @@ type LoadSource interface {
 // See journal/overload.md.
 type pacedListener struct {
 	*tcp.Listener
-	load                                     LoadSource
-	burstBudget, steadyBudget, backlogBudget *rate.Limiter
+	load                      LoadSource
+	burstBudget, steadyBudget *rate.Limiter
 }
 
 // PaceListener returns listener. While load is overloaded, it closes the connections that exceed a
@@ -53,9 +48,8 @@ func PaceListener(listener *tcp.Listener, load LoadSource) net.Listener {
 	handshakeRate := rate.Limit(handshakesPerProcessor * runtime.GOMAXPROCS(0))
 	return pacedListener{
 		Listener: listener, load: load,
-		burstBudget:   rate.NewLimiter(rate.Every(burstRefillTime/handshakeBurst), handshakeBurst),
-		steadyBudget:  rate.NewLimiter(handshakeRate, steadyHandshakeBurst),
-		backlogBudget: rate.NewLimiter(rate.Limit(backlogHandshakeRate*runtime.GOMAXPROCS(0)), 1),
+		burstBudget:  rate.NewLimiter(rate.Every(burstRefillTime/handshakeBurst), handshakeBurst),
+		steadyBudget: rate.NewLimiter(handshakeRate, steadyHandshakeBurst),
 	}
 }
 
@@ -80,7 +74,7 @@ func (l pacedListener) admitConnection(acceptDelay time.Duration) bool {
 		return false
 	case !l.load.IsShedding() && (l.burstBudget.Allow() || !isOverloaded && !isLate):
 		return true
-	case isLate || l.load.HasRefusalBacklog() && !l.backlogBudget.Allow() || !l.steadyBudget.Allow():
+	case isLate || !l.steadyBudget.Allow():
 		return false
 	default:
 		// A gateway that is out of CPU time thus starts one handshake in each round of its scheduler.

@@ -12,11 +12,10 @@ import (
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 )
 
-type fixedLoad struct{ isOverloaded, isShedding, hasRefusalBacklog bool }
+type fixedLoad struct{ isOverloaded, isShedding bool }
 
-func (l fixedLoad) IsOverloaded() bool      { return l.isOverloaded }
-func (l fixedLoad) IsShedding() bool        { return l.isShedding }
-func (l fixedLoad) HasRefusalBacklog() bool { return l.hasRefusalBacklog }
+func (l fixedLoad) IsOverloaded() bool { return l.isOverloaded }
+func (l fixedLoad) IsShedding() bool   { return l.isShedding }
 
 // createStaleConnection returns a listener, and a connection that has waited for longer than maxAcceptDelay.
 func createStaleConnection(t *testing.T, isOverloaded bool) (net.Listener, net.Conn) {
@@ -77,7 +76,6 @@ func TestHandshakeRateIsLimitedOnlyUnderOverload(t *testing.T) {
 		{fixedLoad{}, lateAcceptDelay, handshakeBurst},
 		{fixedLoad{isOverloaded: true}, 0, handshakeBurst + steadyHandshakeBurst},
 		{fixedLoad{isOverloaded: true, isShedding: true}, 0, steadyHandshakeBurst},
-		{fixedLoad{isOverloaded: true, isShedding: true, hasRefusalBacklog: true}, 0, 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			listener, admittedCount := PaceListener(nil, testCase.load).(pacedListener), 0
@@ -88,9 +86,6 @@ func TestHandshakeRateIsLimitedOnlyUnderOverload(t *testing.T) {
 			}
 			require.Equal(t, testCase.expectedCount, admittedCount, "%+v", testCase)
 			time.Sleep(time.Second / 10)
-			if testCase.load.hasRefusalBacklog {
-				time.Sleep(time.Second / backlogHandshakeRate)
-			}
 			require.True(t, listener.admitConnection(testCase.acceptDelay))
 		})
 	}

@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"net/http"
+	"runtime"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/wayward-custody/sharevault/internal/base/admission"
 	"github.com/wayward-custody/sharevault/internal/core/access"
@@ -13,10 +16,25 @@ const (
 	// refusalRecordsPerSecond limits the records of requests that overload has kept from starting. They have no
 	// effect and reveal nothing.
 	refusalRecordsPerSecond = 100
+	// Refusals above promptRefusalsPerProcessor a second, which take about a tenth of it, wait for refusalDelay. An
+	// HTTP/1.1 connection carries no further request meanwhile.
+	promptRefusalsPerProcessor = 2000
+	refusalDelay               = 50 * time.Millisecond
 	// maxInputBacklogTime is the time for which an HTTP/2 connection may have unread input while the limiter sheds.
 	// The limiter does not see that queue, in which each request would use up its caller's timeout.
 	maxInputBacklogTime = 100 * time.Millisecond
 )
+
+// refusalBudgets bounds the cost of the refusals for overload.
+type refusalBudgets struct{ records, promptResponses *rate.Limiter }
+
+func newRefusalBudgets() refusalBudgets {
+	promptCount := promptRefusalsPerProcessor * runtime.GOMAXPROCS(0)
+	return refusalBudgets{
+		records:         rate.NewLimiter(refusalRecordsPerSecond, refusalRecordsPerSecond),
+		promptResponses: rate.NewLimiter(rate.Limit(promptCount), promptCount/10),
+	}
+}
 
 var (
 	errShed    = &responseError{statusRefused, classOverloaded, admission.ErrOverloaded.Error()}
@@ -52,20 +70,12 @@ func (e *exchange) reserveSlot(selected operation) (*admission.Reservation, erro
 
 // prepareRefusal logs or counts a request without a start record, and may delay it. It waits for no sync.
 func (e *exchange) prepareRefusal(status int) {
-	if e.refusalRecordBudget.Allow() {
+	if e.refusals.records.Allow() {
 		e.log.DeferAppend(e.completeRecord(string(classOverloaded), status, 0))
 	} else {
 		e.omittedCount.Add(1)
 	}
-	if e.refusals.waitForTurn(e.request.ProtoMajor > 1) {
-		e.writer.Header().Set("Connection", "close")
+	if e.request.ProtoMajor == 1 && !e.refusals.promptResponses.Allow() {
+		time.Sleep(refusalDelay - time.Since(e.arrivedAt))
 	}
-}
-
-// GetLoadSource returns the state of h for [PaceListener]. h.Limiter must be set.
-func (h *Handler) GetLoadSource() LoadSource {
-	return struct {
-		*admission.Limiter
-		*refusalQueue
-	}{h.Limiter, h.refusals}
 }

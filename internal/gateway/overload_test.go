@@ -37,10 +37,6 @@ func newSheddingHandler(t *testing.T, lastClass admission.Class) (*Handler, *gat
 	}
 	stopWaiters()
 	waiters.Wait()
-	// Shedding has lowered the share of lastClass.
-	for err := admission.ErrOverloaded; err != nil; err = limiter.AcquireSlot(canceled, lastClass) {
-		limiter.ReleaseSlot(canceled, lastClass)
-	}
 	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, log, DefaultMaxInFlightCount)
 	handler.Limiter = limiter
 	return handler, log
@@ -94,27 +90,18 @@ func TestSlowUploadsAndInvalidRequestsKeepNoSlot(t *testing.T) {
 	})
 }
 
-func TestOnlyLateHTTP2RefusalsCloseTheirConnections(t *testing.T) {
-	const longYieldTime = 2 * targetRefusalWait
-	for _, testCase := range []struct {
-		httpVersion    int
-		yieldTime      time.Duration
-		expectedHeader string
-	}{{1, 0, ""}, {2, 0, ""}, {1, longYieldTime, ""}, {2, longYieldTime, "close"}} {
-		synctest.Test(t, func(t *testing.T) {
-			handler, _ := newSheddingHandler(t, admission.ClassWrite)
-			handler.refusals = newTestRefusalQueue(1, testCase.yieldTime)
-			request, response := httptest.NewRequest(http.MethodGet, "/v1/"+dataRoute, nil), httptest.NewRecorder()
-			request.ProtoMajor = testCase.httpVersion
-			request.Header.Set("X-Vault-Token", testToken)
-			startedAt := time.Now()
-			handler.ServeHTTP(response, request)
-			require.Equal(t, http.StatusServiceUnavailable, response.Code)
-			require.Equal(t, testCase.yieldTime, time.Since(startedAt))
-			require.Equal(t, testCase.expectedHeader, response.Header().Get("Connection"), "%+v", testCase)
-			require.Equal(t, testCase.yieldTime > 0, handler.GetLoadSource().HasRefusalBacklog())
-		})
-	}
+func TestRefusalsAboveTheirBudgetAreDelayedOnlyOverHTTP1(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, _ := newSheddingHandler(t, admission.ClassWrite)
+		startedAt := time.Now()
+		for range handler.refusals.promptResponses.Burst() {
+			require.Equal(t, http.StatusServiceUnavailable, sendRequest(handler, http.MethodGet, dataRoute, "").Code)
+		}
+		require.Equal(t, http.StatusServiceUnavailable, sendHTTP2Read(t.Context(), handler))
+		require.Zero(t, time.Since(startedAt))
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(handler, http.MethodGet, dataRoute, "").Code)
+		require.Equal(t, refusalDelay, time.Since(startedAt))
+	})
 }
 
 func sendHTTP2Read(ctx context.Context, handler http.Handler) (status int) {

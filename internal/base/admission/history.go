@@ -12,11 +12,6 @@ const (
 	intervalCount       = 128
 	windowIntervalCount = 10
 	windowLength        = windowIntervalCount * intervalLength
-	// After congestedIntervalCount intervals of congestion, the earlier throughput is discarded. It may stem from
-	// cheaper operations, or from a time when this client had the cluster to itself.
-	congestedIntervalCount = 20
-	// Only maxIdleCongestion ends a congestion, whose estimate varies tenfold within a second.
-	maxIdleCongestion = 10 * time.Millisecond
 	// A peak backlog that is not reached for peakLifetime is replaced by the current one.
 	peakLifetime = 2 * time.Second
 )
@@ -52,9 +47,6 @@ type loadHistory struct {
 	latestWindow, peakWindow intervalCounts
 	peakWindowCost           int
 
-	// congestedCount counts the intervals above the shedding target since the congestion last ended.
-	congestedCount int
-
 	peakBacklog   int
 	peakReachedAt time.Duration
 	// Bit i of growthMask is set if the backlog exceeded peakBacklog i intervals ago.
@@ -83,19 +75,6 @@ func (h *loadHistory) advanceTime(now time.Duration) bool {
 		}
 	}
 	return true
-}
-
-// addCongestion records the congestion at the start of an interval.
-func (h *loadHistory) addCongestion(congestion time.Duration) {
-	if congestion <= maxIdleCongestion {
-		h.congestedCount = 0
-	} else if congestion > sheddingPolicy.targetCongestion {
-		if h.congestedCount++; h.congestedCount == congestedIntervalCount {
-			for age := congestedIntervalCount + 1; age < intervalCount; age++ {
-				*h.getInterval(age) = intervalCounts{}
-			}
-		}
-	}
 }
 
 // getInterval returns the interval that precedes the current one by age, which is below intervalCount.

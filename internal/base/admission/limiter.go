@@ -3,8 +3,7 @@
 //
 // A [Limiter] delays operations only while the cluster is congested. That suffices for callers that
 // wait for their earlier operations. It sheds load, by refusals on arrival, once the callers have
-// shown that delays do not slow them down. See journal/cost-of-refusals.md and
-// journal/refusal-priority.md for the choice of the constants.
+// shown that delays do not slow them down. See journal/cost-of-refusals.md for the choice of the constants.
 package admission
 
 import (
@@ -19,7 +18,7 @@ import (
 // Class is a kind of operation with a queue of its own.
 type Class uint8
 
-// Each class may always use a share of the limit, and competes for the remainder in arrival order.
+// Each class may always use half of the limit, and also what the other leaves unused.
 const (
 	ClassRead Class = iota
 	ClassWrite
@@ -32,8 +31,6 @@ var classCosts = [classCount]int{ClassRead: 1, ClassWrite: 4}
 // A policy is the congestion at which the limit aims, and its lower bound.
 type policy struct {
 	targetCongestion time.Duration
-	// Each class may use 1/shareDivisor of the limit, whatever the other uses.
-	shareDivisor int
 	// minCost and the operations that complete in minServiceTimes may always run. The congestion can have other
 	// causes than this client, and a lower limit would then only lower the throughput.
 	minCost         int
@@ -52,14 +49,13 @@ var (
 	// The target is far above the queueing of a cluster below its capacity, and far below the
 	// timeouts that send items to spares.
 	delayingPolicy = policy{
-		targetCongestion: 100 * time.Millisecond, shareDivisor: 2, minCost: 256,
+		targetCongestion: 100 * time.Millisecond, minCost: 256,
 		minServiceTimes: [...]time.Duration{ClassRead: 250 * time.Millisecond, ClassWrite: 250 * time.Millisecond},
 	}
 	// A gateway that is short of CPU time also delays its refusals by the congestion. The queues of reads
-	// delay a write in each of its rounds. In a mix of 5 reads to 1 write, the reads are about a fifth of the running
-	// cost, so a larger share would serve them instead of writes.
+	// delay a write in each of its rounds.
 	sheddingPolicy = policy{
-		targetCongestion: 30 * time.Millisecond, shareDivisor: 6, minCost: 16,
+		targetCongestion: 30 * time.Millisecond, minCost: 16,
 		minServiceTimes: [...]time.Duration{ClassRead: 125 * time.Millisecond, ClassWrite: 250 * time.Millisecond},
 	}
 )
@@ -100,7 +96,7 @@ const (
 var ErrOverloaded = errors.New("the cluster is overloaded, and too many earlier operations are waiting")
 
 // Limiter lowers its limit while the cluster is congested and raises it otherwise. Operations
-// above the limit wait in arrival order. It is safe for concurrent use.
+// above the limit wait in arrival order within their class. It is safe for concurrent use.
 type Limiter struct {
 	getCongestion func() time.Duration
 	// All other times are relative to createdAt.
@@ -110,7 +106,6 @@ type Limiter struct {
 	sheddingUntil atomic.Int64
 
 	mutex   sync.Mutex
-	policy  *policy
 	limit   int
 	lanes   [classCount]lane
 	history loadHistory
@@ -122,13 +117,11 @@ type lane struct {
 	waiters      list.List
 }
 
-func (l *lane) getOldestWaiter() *waiter { return l.waiters.Front().Value.(*waiter) }
-
 func (l *lane) getLongestWait(now time.Duration) time.Duration {
-	if l.waiters.Len() == 0 {
-		return 0
+	if oldest := l.waiters.Front(); oldest != nil {
+		return now - oldest.Value.(*waiter).queuedAt
 	}
-	return now - l.getOldestWaiter().queuedAt
+	return 0
 }
 
 func (l *lane) endOldestWait(err error) {
@@ -146,7 +139,7 @@ type waiter struct {
 
 // NewLimiter returns a limiter that reads the cluster's queueing delay from getCongestion.
 func NewLimiter(getCongestion func() time.Duration) *Limiter {
-	return &Limiter{getCongestion: getCongestion, createdAt: time.Now(), policy: &delayingPolicy, limit: maxLimit}
+	return &Limiter{getCongestion: getCongestion, createdAt: time.Now(), limit: maxLimit}
 }
 
 // IsOverloaded reports whether operations are waiting or being refused, or the limit is falling.
@@ -205,7 +198,6 @@ func (l *Limiter) enqueueOperation(ctx context.Context, class Class) (*list.Elem
 	l.advanceTime(now)
 	if !l.isSheddingAt(now) && l.shouldStartShedding(now, class) {
 		l.prolongShedding(now)
-		l.policy = &sheddingPolicy
 		if l.getCongestion() > sheddingPolicy.targetCongestion {
 			l.limit = min(l.limit, sheddingPolicy.getMinLimit(&l.history))
 		}
@@ -214,7 +206,7 @@ func (l *Limiter) enqueueOperation(ctx context.Context, class Class) (*list.Elem
 	case l.canStart(class), ctx.Value(exemptionKey{}) != nil:
 		own.runningCount++
 		return nil, nil
-	case l.isSheddingAt(now) && l.isQueueFull():
+	case l.isSheddingAt(now) && l.isQueueFull(class):
 		l.prolongShedding(now)
 		return nil, ErrOverloaded
 	default:
@@ -229,29 +221,22 @@ func (l *Limiter) getRunningCost() (cost int) {
 	return cost
 }
 
-// getBacklog returns the number and the cost of the operations that run or wait.
-func (l *Limiter) getBacklog() (count, cost int) {
-	for class := range classCount {
-		classTotal := l.lanes[class].runningCount + l.lanes[class].waiters.Len()
-		count, cost = count+classTotal, cost+classTotal*classCosts[class]
-	}
-	return count, cost
-}
-
 func (l *Limiter) canStart(class Class) bool {
-	return l.getRunningCost() < l.limit || l.lanes[class].runningCount*classCosts[class] < l.limit/l.policy.shareDivisor
+	return l.getRunningCost() < l.limit || l.lanes[class].runningCount*classCosts[class] < l.limit/2
 }
 
-// isQueueFull applies while shedding. By Little's law, it bounds the mean latency to windowLength. Both classes
-// are refused equally often, so the served mix is the offered one.
-func (l *Limiter) isQueueFull() bool {
-	_, backlogCost := l.getBacklog()
-	_, completedCost := l.history.latestWindow.sumCompletions()
-	return backlogCost >= completedCost
+// isQueueFull applies while shedding. By Little's law, it bounds the mean latency to windowLength.
+func (l *Limiter) isQueueFull(class Class) bool {
+	own := &l.lanes[class]
+	return !l.canStart(class) && own.runningCount+own.waiters.Len() >= l.history.latestWindow.completionCounts[class]
 }
 
 func (l *Limiter) shouldStartShedding(now time.Duration, class Class) bool {
-	backlog, backlogCost := l.getBacklog()
+	backlog, backlogCost := 0, 0
+	for class := range classCount {
+		count := l.lanes[class].runningCount + l.lanes[class].waiters.Len()
+		backlog, backlogCost = backlog+count, backlogCost+count*classCosts[class]
+	}
 	l.history.addBacklog(now, backlog)
 	if own := &l.lanes[class]; own.waiters.Len() >= maxQueueLength || own.getLongestWait(now) >= maxQueueingTime {
 		return true
@@ -272,46 +257,35 @@ func (l *Limiter) advanceTime(now time.Duration) {
 	if !l.history.advanceTime(now) {
 		return
 	}
-	if l.policy = &delayingPolicy; l.isSheddingAt(now) {
-		l.policy = &sheddingPolicy
+	current := delayingPolicy
+	if l.isSheddingAt(now) {
+		current = sheddingPolicy
 		for class := range classCount {
 			for own := &l.lanes[class]; own.getLongestWait(now) > maxSheddingWait; {
 				own.endOldestWait(ErrOverloaded)
 			}
 		}
 	}
-	congestion := l.getCongestion()
-	l.history.addCongestion(congestion)
-	switch runningCost := l.getRunningCost(); {
+	switch congestion, runningCost := l.getCongestion(), l.getRunningCost(); {
 	case congestion <= sheddingPolicy.targetCongestion && !l.isSheddingAt(now):
 		l.limit = maxLimit
-	case congestion <= l.policy.targetCongestion:
+	case congestion <= current.targetCongestion:
 		l.limit += l.limit/increaseDivisor + 1
 	case runningCost <= l.limit+l.limit/2: // Otherwise the last decrease has yet to take effect.
 		l.limit = min(l.limit, runningCost)
 		l.limit -= l.limit / decreaseDivisor
 	}
-	l.limit = min(max(l.limit, l.policy.getMinLimit(&l.history)), maxLimit)
+	l.limit = min(max(l.limit, current.getMinLimit(&l.history)), maxLimit)
 	l.admitWaiters()
 }
 
+// admitWaiters starts reads first.
 func (l *Limiter) admitWaiters() {
-	for next := l.selectLane(); next != nil; next = l.selectLane() {
-		next.endOldestWait(nil)
-		next.runningCount++
-	}
-}
-
-// selectLane returns the lane of the oldest waiter that may start, or nil.
-func (l *Limiter) selectLane() (selected *lane) {
 	for class := range classCount {
-		own := &l.lanes[class]
-		if own.waiters.Len() > 0 && l.canStart(class) &&
-			(selected == nil || own.getOldestWaiter().queuedAt < selected.getOldestWaiter().queuedAt) {
-			selected = own
+		for own := &l.lanes[class]; own.waiters.Len() > 0 && l.canStart(class); own.runningCount++ {
+			own.endOldestWait(nil)
 		}
 	}
-	return selected
 }
 
 // cancelWait returns nil if the waiter was admitted in the meantime.

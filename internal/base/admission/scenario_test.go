@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -115,9 +114,7 @@ func TestOverloadWithRetriesIsServedAtCapacityAndEnds(t *testing.T) {
 					readCount, writeCount = readCount+counts.servedCounts[ClassRead], writeCount+counts.servedCounts[ClassWrite]
 				}
 				require.GreaterOrEqual(t, time.Duration(readCount+6*writeCount)*serviceTime, 4*time.Second*9/10)
-				minCount := 4 * s.getCapacity() * 0.75
-				require.Greater(t, float64(writeCount), minCount*s.writeFraction, "reads displace the writes")
-				require.Greater(t, float64(readCount), minCount*(1-s.writeFraction), "writes displace the reads")
+				require.Greater(t, float64(writeCount), 4*s.getCapacity()*s.writeFraction/3, "reads displace the writes")
 				for _, counts := range s.seconds[13:] {
 					require.Equal(t, secondCounts{servedCounts: counts.servedCounts}, counts, "3 s after the overload")
 				}
@@ -137,24 +134,6 @@ func TestLongerRoutesCauseNoWaitBelowCapacity(t *testing.T) {
 	s.runScenario(t)
 	for _, counts := range s.seconds {
 		require.Equal(t, secondCounts{servedCounts: counts.servedCounts}, counts)
-	}
-}
-
-func TestRefusalsEndSoonAfterASlowClusterRecovers(t *testing.T) {
-	const slowStart, slowEnd, slownessFactor = 3 * time.Second, 13 * time.Second, 15
-	s := &scenario{serviceTime: time.Millisecond, writeFraction: 1.0 / 6, loadFactors: slices.Repeat([]float64{0.7}, 20)}
-	s.getRouteDelay = func(elapsed time.Duration) time.Duration {
-		s.server.mutex.Lock()
-		defer s.server.mutex.Unlock()
-		if s.server.serviceTime = s.serviceTime; elapsed > slowStart && elapsed < slowEnd {
-			s.server.serviceTime *= slownessFactor
-		}
-		return 80 * time.Millisecond
-	}
-	s.runScenario(t)
-	require.Positive(t, s.seconds[slowEnd/time.Second-1].refusedCount)
-	for _, counts := range s.seconds[slowEnd/time.Second+4:] {
-		require.Zero(t, counts.refusedCount+counts.timeoutCount)
 	}
 }
 

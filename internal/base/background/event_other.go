@@ -7,7 +7,7 @@ import (
 	"os"
 )
 
-// Only servers yield, and they run only on Linux.
+// Only nodes create a gate, and they run only on Linux.
 
 func openEvent() (*os.File, error) { return nil, errors.ErrUnsupported }
 

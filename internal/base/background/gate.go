@@ -9,7 +9,6 @@ import (
 	"errors"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -47,34 +46,16 @@ func NewGate(processorCount int) (g *Gate, err error) {
 	if g = (&Gate{slots: make(chan struct{}, max(processorCount-1, 1))}); processorCount > 1 {
 		return g, nil
 	}
-	g.yielder, err = newYielder()
-	if err != nil {
-		return nil, err
-	}
-	return g, nil
-}
-
-func newYielder() (*yielder, error) {
 	event, err := openEvent()
 	if err != nil {
 		return nil, err
 	}
-	poller, err := event.SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, event.Close())
+	g.yielder = &yielder{event: event}
+	if g.yielder.poller, err = g.yielder.event.SyscallConn(); err != nil {
+		return nil, errors.Join(err, g.Close())
 	}
-	return &yielder{event: event, poller: poller}, nil
+	return g, nil
 }
-
-// GetYieldFunction returns a function that parks its caller behind every goroutine that is runnable or whose socket
-// is ready. All callers share one eventfd. If that cannot be opened, the function is [runtime.Gosched].
-var GetYieldFunction = sync.OnceValue(func() func() {
-	shared, err := newYielder()
-	if err != nil {
-		return runtime.Gosched
-	}
-	return shared.yieldProcessor
-})
 
 // Close releases the eventfd. Later tasks still run, without polling the network.
 func (g *Gate) Close() error {
