@@ -44,6 +44,9 @@ var newStoredClusterFlag = flag.String("new-stored-cluster", "", "add the archiv
 // storedStatePatterns match the files that replace those of a new local cluster.
 var storedStatePatterns = []string{"data/node-*", "keys/*.nodekey", "keys/writer.keys", "message-logs"}
 
+// archivesWithTokenTable precede the signed set.
+var archivesWithTokenTable = []string{"format-1.zip", "format-2.zip", "format-5.zip"}
+
 // storedSecret is the expected state of a path. Value is nil if it is destroyed.
 type storedSecret struct {
 	Path        string    `json:"path"`
@@ -52,6 +55,8 @@ type storedSecret struct {
 	Value       []byte    `json:"value_base64"`
 	// IsRetained is true if Value is deleted, but can be restored.
 	IsRetained bool `json:"is_retained,omitempty"`
+	// History is nil unless the path has settings and replaced versions.
+	History *storedHistory `json:"history,omitempty"`
 }
 
 func TestStoredClustersStayReadable(t *testing.T) {
@@ -83,6 +88,9 @@ func verifyStoredCluster(b *binary, archiveFile string) {
 	verifyOfflineRecovery(b, stored, secrets)
 
 	installStoredCluster(b, stored)
+	if !slices.Contains(archivesWithTokenTable, filepath.Base(archiveFile)) {
+		trustStoredAuthority(b) // The entries of the signed set end with their authority.
+	}
 	b.runDevUp()
 	waitUntilWhole(b)
 	verifyStoredSecrets(b, secrets)
@@ -180,7 +188,10 @@ func verifyStoredSecrets(b *binary, secrets []storedSecret) {
 			continue
 		}
 		require.NoError(b.t, err, expected.Path)
-		require.Equal(b.t, expected, storedSecret{expected.Path, actual.Version, actual.CreatedAt.UTC(), actual.Value, false})
+		require.Equal(b.t, expected, storedSecret{expected.Path, actual.Version, actual.CreatedAt.UTC(), actual.Value, false, expected.History})
+		if expected.History != nil {
+			verifyStoredHistory(ctx, b.t, vault, expected.Path, *expected.History)
+		}
 		expectedPaths = append(expectedPaths, expected.Path)
 	}
 	require.NoError(b.t, vault.Close())
@@ -194,13 +205,19 @@ func verifyStoredTokens(b *binary, stored string) {
 		return // format-1.zip has no such file.
 	}
 	require.NoError(b.t, err)
+	trustStoredAuthority(b)
+	require.JSONEq(b.t, string(expected), string(b.expectExitCode(exitSuccess, "token", "list", "--json")))
+}
+
+func trustStoredAuthority(b *binary) {
 	authorityFile := filepath.Join(b.directory, "ca.pem")
 	current, err := os.ReadFile(authorityFile)
 	require.NoError(b.t, err)
 	retired, err := os.ReadFile(authorityFile + identity.RetiredSuffix)
 	require.NoError(b.t, err)
-	require.NoError(b.t, atomicfile.Replace(authorityFile, slices.Concat(current, retired)))
-	require.JSONEq(b.t, string(expected), string(b.expectExitCode(exitSuccess, "token", "list", "--json")))
+	if !bytes.Contains(current, retired) {
+		require.NoError(b.t, atomicfile.Replace(authorityFile, slices.Concat(current, retired)))
+	}
 }
 
 func verifyOfflineRecovery(b *binary, stored string, secrets []storedSecret) {
@@ -220,9 +237,11 @@ func verifyOfflineRecovery(b *binary, stored string, secrets []storedSecret) {
 func writeStoredCluster(b *binary, archiveFile string) {
 	t := b.t
 	b.runDevUp("--sites", "5")
-	// A process deletes the finished logs that a collector has. So far that is the log of `dev up`.
+	// A process deletes the finished logs that a collector has. So far that is at most the log of `dev up`.
 	b.expectExitCode(exitSuccess, "dev", "kill", "collector")
-	for _, file := range listMatchingFiles(t, b.directory, "data/collector-0/logs/operator-*/*.msglog") {
+	shippedLogs, err := filepath.Glob(filepath.Join(b.directory, "data/collector-0/logs/operator-*/*.msglog"))
+	require.NoError(t, err)
+	for _, file := range shippedLogs {
 		if err := os.Link(file, filepath.Join(b.directory, "message-logs", filepath.Base(file))); err != nil {
 			require.ErrorIs(t, err, fs.ErrExist)
 		}
@@ -253,7 +272,7 @@ func writeStoredCluster(b *binary, archiveFile string) {
 		}
 		secrets = append(secrets, secret)
 	}
-	secrets = append(secrets, putRetainedSecret(b))
+	secrets = append(secrets, putRetainedSecret(b), putStoredHistory(b))
 	b.expectExitCode(exitSuccess, "refresh", refreshedPath)
 	b.expectExitCode(exitSuccess, "token", "create", "stored", "--allow", "read:sizes", "--ttl", "0")
 	tokens := b.expectExitCode(exitSuccess, "token", "list", "--json")
@@ -307,21 +326,26 @@ func putStoredSecret(t *testing.T, vault *client.Client, path string, size int) 
 	value := generateValue(size)
 	metadata, err := vault.Put(t.Context(), path, value)
 	require.NoError(t, err)
-	return storedSecret{path, metadata.Version, metadata.CreatedAt.UTC(), value, false}
+	return storedSecret{path, metadata.Version, metadata.CreatedAt.UTC(), value, false, nil}
 }
 
 // putRetainedSecret writes retainedPath, and deletes it with the longest retention time.
 func putRetainedSecret(b *binary) storedSecret {
-	settings, err := config.LoadClient(filepath.Join(b.directory, provision.ClientFile))
-	require.NoError(b.t, err)
-	settings.DeleteRetentionSeconds = 3650 * 24 * 60 * 60
-	vault, err := embedded.OpenConfig(settings)
-	require.NoError(b.t, err)
+	vault := b.openClientWithLongestRetention()
 	secret := putStoredSecret(b.t, vault, retainedPath, 256)
 	require.NoError(b.t, vault.Delete(b.t.Context(), retainedPath))
 	require.NoError(b.t, vault.Close())
 	secret.IsRetained = true
 	return secret
+}
+
+func (b *binary) openClientWithLongestRetention() *client.Client {
+	settings, err := config.LoadClient(filepath.Join(b.directory, provision.ClientFile))
+	require.NoError(b.t, err)
+	settings.DeleteRetentionSeconds = 3650 * 24 * 60 * 60
+	vault, err := embedded.OpenConfig(settings)
+	require.NoError(b.t, err)
+	return vault
 }
 
 // waitForCounters waits until the cluster, which need not be healthy, has the expected counters.
