@@ -143,7 +143,7 @@ var outcomeByStatus = map[string]outcome{
 	"204":               outcomeSuccess,
 	"400 conflict":      outcomeConflict,
 	"404 not-found":     outcomeNotFound,
-	"424 indeterminate": outcomeIndeterminate,
+	"501 indeterminate": outcomeIndeterminate,
 	statusOverloaded:    outcomeRefused,
 	statusRateLimited:   outcomeRefused,
 	"503 unavailable":   outcomeRefused,

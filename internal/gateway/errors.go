@@ -9,10 +9,10 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 )
 
-// StatusIndeterminate answers a write that may or may not take effect. Vault's
-// Go clients resend a write after 412, 429 and 5xx, which could apply it twice,
-// so this status is none of those.
-const StatusIndeterminate = http.StatusFailedDependency
+// StatusIndeterminate answers a write that may or may not take effect. It is the only error status that Vault's
+// clients all report, and do not resend by default: vault-java-driver returns normally after each 4xx but 412, and
+// the Go clients resend after 412 and each other 5xx, which could apply the write twice.
+const StatusIndeterminate = http.StatusNotImplemented
 
 // statusRefused answers a request that has no effect and may be sent again. Overload does not get 429,
 // which Vault's Go client before 1.1.0 and vault-java-driver return to their callers without an error.

@@ -162,9 +162,9 @@ func TestStoreErrorsAreDistinct(t *testing.T) {
 		{"PATCH", errors.New("unknown"), 503, classUnavailable},
 		{"PUT", client.ErrUnavailable, 503, classUnavailable},
 		{"PUT", errors.Join(client.ErrUnavailable, client.ErrOverloaded), 503, classOverloaded},
-		{"PUT", errors.Join(client.ErrIndeterminate, client.ErrOverloaded), 424, classIndeterminate},
-		{"PUT", client.ErrIndeterminate, 424, classIndeterminate},
-		{"PUT", errors.New("unknown"), 424, classIndeterminate},
+		{"PUT", errors.Join(client.ErrIndeterminate, client.ErrOverloaded), 501, classIndeterminate},
+		{"PUT", client.ErrIndeterminate, 501, classIndeterminate},
+		{"PUT", errors.New("unknown"), 501, classIndeterminate},
 	}
 	for _, testCase := range testCases {
 		handler := NewHandler(&failingStore{getError: func() error { return testCase.err }}, testTokens, &gatewaytest.Log{}, 1)

@@ -6,6 +6,6 @@
 
 **Checked in the clients' source.** `vault-java-driver` (jopenlibs, 606a70a) returns from `write` for every 4xx except 412, and throws and may resend for the rest. hvac and node-vault raise an error for 424.
 
-**424 stays.** For that Java client no status is both reported and not resent, and a resend could apply a write twice. The manual names the client and the check to make.
+**424 stayed,** because that Java client seemed to resend after each status that it reports. It does not by default, so [the status is now 501](k9-indeterminate-write-looks-saved.md).
 
 **Test.** `gateway.TestInFlightLimitRefusesAtOnce`, and the table of error classes.

@@ -19,7 +19,7 @@ def run_sequence(c):
         entry=[time.time(),None,value]; history[path].append(entry)
         status,body=c.send_request(gateway,*{"put":("POST","data/"+path,{"data":{"value":value}}),"delete":("DELETE","data/"+path),"purge":("DELETE","metadata/"+path)}[kind])
         if status in(200,204): entry[1]=time.time()
-        elif status not in (0,424) and is_new[0]: history[path].remove(entry)
+        elif status not in (0,501) and is_new[0]: history[path].remove(entry)
         statuses[status]+=1
     statuses=collections.Counter(); is_new=["upgrade" not in sys.argv]
     def list_allowed(path,start,end):
