@@ -125,8 +125,8 @@ func (c *Client) CheckAndSet(ctx context.Context, path string, value []byte, exp
 }
 
 // Replace is [Client.CheckAndSet] that also conflicts if expectedVersion is deleted.
-// A delete keeps the version, so only Replace makes a read-modify-write safe
-// against a concurrent delete.
+// It needs no read. A read-modify-write uses [RequireRevision], which also covers the other versions
+// and the settings.
 func (c *Client) Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (Metadata, error) {
 	return c.PutIf(ctx, path, value, Condition{Version: expectedVersion, State: StateReadable})
 }
@@ -194,7 +194,7 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 	case result.Status == register.StatusApplied:
 		return newWriteMetadata(&result.WriterResult, cmp.Or(command.ImportedAt, result.IssuedAt)), nil
 	case result.Status == register.StatusConflict:
-		return Metadata{}, newConflictError(&command, result.Version)
+		return Metadata{}, newConflictError(&command, &result.WriterResult)
 	case result.Status == register.StatusIndeterminate:
 		return Metadata{}, addBlockingVersion(&indeterminateError{path: path, command: result.Command}, path, &result)
 	case result.BlockingVersion != 0:
@@ -217,7 +217,9 @@ func addBlockingVersion(err error, path string, result *coordinator.RetryResult)
 }
 
 func newWriteMetadata(result *register.WriterResult, createdAt register.Timestamp) Metadata {
-	metadata := Metadata{Version: result.Version, CreatedAt: convertTimestamp(createdAt)}
+	metadata := Metadata{
+		Version: result.Version, CreatedAt: convertTimestamp(createdAt), Revision: Revision(result.GetRevision()),
+	}
 	if result.Decision != nil {
 		metadata.CustomMetadata.encoding = result.Decision.Value.CustomMetadata
 	}
@@ -278,4 +280,12 @@ func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFu
 
 func convertTimestamp(timestamp register.Timestamp) time.Time {
 	return time.UnixMicro(int64(timestamp)).UTC()
+}
+
+// convertOptionalTimestamp returns the zero time for 0.
+func convertOptionalTimestamp(timestamp register.Timestamp) time.Time {
+	if timestamp == 0 {
+		return time.Time{}
+	}
+	return convertTimestamp(timestamp)
 }

@@ -10,8 +10,7 @@ import (
 // MaxImportedVersion bounds the number that [Client.PutImported] keeps.
 const MaxImportedVersion uint64 = register.MaxImportedVersion
 
-// RequiredState is the part of a [Condition] that the version cannot express, because delete,
-// undelete, destroy and purge all keep the version.
+// RequiredState qualifies the version of a [Condition], for a caller that knows only that number.
 type RequiredState uint8
 
 const (
@@ -31,6 +30,9 @@ type Condition struct {
 	// Version is 0 for a path that was never written.
 	Version uint64
 	State   RequiredState
+	// HasRevision makes the condition require Revision instead of Version. See [RequireRevision].
+	HasRevision bool
+	Revision    Revision
 }
 
 // PutIf is [Client.Put] if path meets condition. Otherwise it returns a [*ConflictError].
@@ -59,7 +61,11 @@ func (c *Client) runConditionalPut(
 	if condition.State > StatePurgedAsUnwritten {
 		return Metadata{}, fmt.Errorf("condition state is %d, expected at most %d", condition.State, StatePurgedAsUnwritten)
 	}
-	command.Kind, command.HasCondition, command.ExpectedVersion = register.CommandPut, true, condition.Version
-	command.RequiredState = register.RequiredState(condition.State)
+	command.Kind, command.RequiredState = register.CommandPut, register.RequiredState(condition.State)
+	if condition.HasRevision {
+		command.RequiredRevision = new(register.Revision(condition.Revision))
+	} else {
+		command.HasCondition, command.ExpectedVersion = true, condition.Version
+	}
 	return c.runPut(ctx, path, command, value, nil)
 }

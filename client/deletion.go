@@ -78,36 +78,65 @@ func (c *Client) Purge(ctx context.Context, path string) error {
 // ApplyAction applies action to path, and returns its latest version. Unless expectedVersion
 // is 0 or that version, it changes nothing and returns a [*ConflictError].
 func (c *Client) ApplyAction(ctx context.Context, path string, action Action, expectedVersion uint64) (uint64, error) {
-	return c.runAction(ctx, path, action, expectedVersion, nil)
+	command, err := c.newActionCommand(action, nil)
+	if err != nil {
+		return 0, err
+	}
+	command.HasCondition, command.ExpectedVersion = expectedVersion != 0, expectedVersion
+	metadata, err := c.runChange(ctx, path, command)
+	return metadata.Version, err
 }
 
 // ApplyToVersions deletes, undeletes or destroys the given versions of path in one step, and returns its latest
 // version. It ignores the undelete of a version that is erased. Of one that is not retained it records only a
 // destroy, which keeps a restore from bringing that version back.
 func (c *Client) ApplyToVersions(ctx context.Context, path string, action Action, versions []uint64) (uint64, error) {
-	if action == ActionPurge {
-		return 0, fmt.Errorf("%w: a purge applies to all versions", ErrInvalidSetting)
-	}
-	if len(versions) == 0 || len(versions) > register.MaxListedVersionCount {
-		return 0, fmt.Errorf("%w: %d versions are listed, expected 1 to %d",
-			ErrInvalidSetting, len(versions), register.MaxListedVersionCount)
-	}
-	return c.runAction(ctx, path, action, 0, slices.Clone(versions))
+	return c.applyToVersions(ctx, path, action, versions, register.StateAny)
 }
 
-func (c *Client) runAction(
-	ctx context.Context, path string, action Action, expectedVersion uint64, versions []uint64,
+// UndeleteVersions undeletes versions of path in one step. If one of them is erased or not retained, it changes
+// nothing and fails with [ErrNotFound]. It needs only the right to write.
+func (c *Client) UndeleteVersions(ctx context.Context, path string, versions []uint64) error {
+	_, err := c.applyToVersions(ctx, path, ActionUndelete, versions, register.StateListedSecrets)
+	return err
+}
+
+func (c *Client) applyToVersions(
+	ctx context.Context, path string, action Action, versions []uint64, state register.RequiredState,
 ) (uint64, error) {
-	if int(action) >= len(actionCommands) {
-		return 0, fmt.Errorf("action is %d, expected at most %d", action, ActionPurge)
+	if len(versions) == 0 {
+		return 0, newVersionCountError(0)
+	}
+	command, err := c.newActionCommand(action, versions)
+	if err != nil {
+		return 0, err
+	}
+	command.RequiredState = state
+	metadata, err := c.runChange(ctx, path, command)
+	return metadata.Version, err
+}
+
+func newVersionCountError(count int) error {
+	return fmt.Errorf("%w: %d versions are listed, expected 1 to %d",
+		ErrInvalidSetting, count, register.MaxListedVersionCount)
+}
+
+// newActionCommand returns the unconditional command of action. Only nil versions select its default ones.
+func (c *Client) newActionCommand(action Action, versions []uint64) (register.Command, error) {
+	switch {
+	case int(action) >= len(actionCommands):
+		return register.Command{}, fmt.Errorf("action is %d, expected at most %d", action, ActionPurge)
+	case versions != nil && action == ActionPurge:
+		return register.Command{}, fmt.Errorf("%w: a purge applies to all versions", ErrInvalidSetting)
+	case versions != nil && len(versions) == 0, len(versions) > register.MaxListedVersionCount:
+		return register.Command{}, newVersionCountError(len(versions))
 	}
 	command := actionCommands[action]
-	command.HasCondition, command.ExpectedVersion, command.Versions = expectedVersion != 0, expectedVersion, versions
+	command.Versions = slices.Clone(versions)
 	if action == ActionDelete {
 		command.Retention = register.Timestamp(c.deleteRetention.Microseconds())
 	}
-	metadata, err := c.runChange(ctx, path, command)
-	return metadata.Version, err
+	return command, nil
 }
 
 func newDeletedError(value *register.Value, metadata Metadata) error {
@@ -121,8 +150,15 @@ func newDeletedError(value *register.Value, metadata Metadata) error {
 }
 
 // newConflictError describes the failed condition of command.
-func newConflictError(command *register.Command, currentVersion uint64) error {
+func newConflictError(command *register.Command, result *register.WriterResult) error {
+	currentVersion, required := result.Version, command.RequiredRevision
 	switch {
+	// The reply has the revision after its whole ballot. If that is the required one, another condition has failed.
+	case required != nil && (result.Decision == nil || result.Decision.Value.Revision != *required):
+		return &ConflictError{CurrentVersion: currentVersion, IsRevisionMismatch: true}
+	case command.RequiredState == register.StateListedSecrets:
+		return fmt.Errorf("%w: one of the versions %v is erased or not retained, and none was undeleted",
+			ErrNotFound, command.Versions)
 	case command.Kind == register.CommandUndelete && (!command.HasCondition || command.ExpectedVersion == currentVersion):
 		return fmt.Errorf("%w: the path was never written, or its latest version is destroyed", ErrNotFound)
 	case command.Kind == register.CommandConfigure && command.Change.ExpectedRevision != nil:
@@ -132,7 +168,7 @@ func newConflictError(command *register.Command, currentVersion uint64) error {
 		return fmt.Errorf("%w: lowering max_versions needs the right to delete", ErrPermissionDenied)
 	case command.ImportedVersion != 0:
 		return &ConflictError{ExpectedVersion: command.ImportedVersion - 1, CurrentVersion: currentVersion}
-	case command.Kind == register.CommandPut && !command.HasCondition:
+	case command.Kind == register.CommandPut && !command.HasCondition && required == nil:
 		return ErrCASRequired
 	}
 	return &ConflictError{

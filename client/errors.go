@@ -43,9 +43,14 @@ type ConflictError struct {
 	ExpectedVersion, CurrentVersion uint64
 	// RequiredState is that of the [Condition].
 	RequiredState RequiredState
+	// IsRevisionMismatch is true if the path lacks the required [Revision]. ExpectedVersion is then 0.
+	IsRevisionMismatch bool
 }
 
 func (e *ConflictError) Error() string {
+	if e.IsRevisionMismatch {
+		return fmt.Sprintf("%v: the path has changed since it was read; its version is %d", ErrConflict, e.CurrentVersion)
+	}
 	if e.ExpectedVersion == e.CurrentVersion && e.RequiredState == StateUnreadable {
 		return fmt.Sprintf("%v: version %d is not deleted", ErrConflict, e.CurrentVersion)
 	}
@@ -81,7 +86,9 @@ func (e *DeletedError) Unwrap() error { return ErrNotFound }
 // writer key counts only if the key ring was created for this cluster after the value, as after the loss of a ring.
 type UnreadableError struct {
 	Version uint64
-	Cause   error
+	// Revision is that of the path.
+	Revision Revision
+	Cause    error
 }
 
 func (e *UnreadableError) Error() string { return e.Cause.Error() }

@@ -11,8 +11,11 @@ import (
 
 // VersionInfo describes one version of a [History].
 type VersionInfo struct {
-	Version   uint64
+	Version uint64
+	// CreatedAt is [Metadata.CreatedAt], which orders nothing.
 	CreatedAt time.Time
+	// PutAt is the time of the put, by the clocks of the nodes. It is zero if an earlier release has not recorded it.
+	PutAt time.Time
 	// ReplacedAt is the time of the next put, by the clocks of the nodes. It is zero for the latest.
 	ReplacedAt time.Time
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
@@ -35,14 +38,19 @@ type History struct {
 	// Versions starts with the latest version. It is empty if the path has only settings.
 	Versions []VersionInfo
 	Settings Settings
-	// LastPutAt is the time of the last put, by the clocks of the nodes. It is zero if its version limit was 1.
+	// LastPutAt is the time of the last put, by the clocks of the nodes. It is also set after a purge.
 	LastPutAt time.Time
 	// DestroyedVersion is the highest version that a destroy or a purge has named, retained or not.
 	DestroyedVersion uint64
+	// DestroyedAt is the time of the last destroy or purge, by the clocks of the nodes. It is zero if only an
+	// earlier release has applied one.
+	DestroyedAt  time.Time
+	Revision     Revision
+	LastRollback Rollback
 }
 
 // GetHistory returns the retained versions and the settings of path. It needs only the right to read, and
-// transfers no share. It fails with [ErrNotFound] if the path has neither.
+// transfers no share. It fails with [ErrNotFound] if the path has neither, and then still returns the other fields.
 func (c *Client) GetHistory(ctx context.Context, path string) (History, error) {
 	result, err := c.runRead(ctx, path, func(ctx context.Context) *register.ReaderResult {
 		return c.coordinator.ReadHistory(ctx, path)
@@ -56,19 +64,21 @@ func (c *Client) GetHistory(ctx context.Context, path string) (History, error) {
 	case len(history.Versions) > 0 || state.Settings.Revision > 0:
 		return history, nil
 	case state.Version == 0:
-		return History{}, ErrNotFound
+		return history, ErrNotFound
 	default:
-		return History{}, newDeletedError(&state.Value, newMetadata(result))
+		return history, newDeletedError(&state.Value, newMetadata(result))
 	}
 }
 
 func newHistory(state *register.State) History {
-	history := History{Settings: newSettings(state), DestroyedVersion: state.DestroyedVersion}
-	if state.LatestSince != 0 {
-		history.LastPutAt = convertTimestamp(state.LatestSince)
+	history := History{
+		Settings: newSettings(state), DestroyedVersion: state.DestroyedVersion, Revision: Revision(state.Revision),
+		LastPutAt: convertOptionalTimestamp(state.GetLastPutTime()), LastRollback: newRollback(state.Rollback),
+		DestroyedAt: convertOptionalTimestamp(state.DestroyedAt),
 	}
 	if state.Version != 0 && state.Deletion != register.DeletionPurged {
 		history.Versions = append(history.Versions, newVersionInfo(&state.Value))
+		history.Versions[0].PutAt = history.LastPutAt
 	}
 	for _, retained := range state.Retained {
 		info, expiresAt := newVersionInfo(&retained.Value), convertTimestamp(retained.ExpiresAt)
@@ -84,6 +94,7 @@ func newHistory(state *register.State) History {
 func newVersionInfo(value *register.Value) VersionInfo {
 	info := VersionInfo{
 		Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt), PutID: value.GetPayloadWriteID(),
+		PutAt: convertOptionalTimestamp(value.PutAt),
 	}
 	if !value.IsReadable() {
 		info.DeletedAt, info.Deletion = convertTimestamp(value.DeletedAt), DeletionKind(value.Deletion)
@@ -106,9 +117,9 @@ func (c *Client) GetVersion(ctx context.Context, path string, version uint64) (S
 		return c.coordinator.ReadVersion(ctx, path, version, false)
 	})
 	if err != nil {
-		return Secret{}, err
+		return newEmptySecret(getUnreadableRevision(err)), err
 	}
-	latest := &result.Value
+	latest, empty := &result.Value, newEmptySecret(Revision(result.Revision))
 	if result.State != nil {
 		latest = &result.State.Value
 	}
@@ -117,11 +128,11 @@ func (c *Client) GetVersion(ctx context.Context, path string, version uint64) (S
 	}
 	switch clear(result.Secret); {
 	case latest.Version == 0 || latest.Deletion == register.DeletionPurged:
-		return Secret{}, ErrNotFound
+		return empty, ErrNotFound
 	case version < latest.Version && denial != nil:
 		return Secret{}, denial
 	default:
-		return Secret{}, fmt.Errorf("%w: version %d is not retained; the latest is %d", ErrNotFound, version, latest.Version)
+		return empty, fmt.Errorf("%w: version %d is not retained; the latest is %d", ErrNotFound, version, latest.Version)
 	}
 }
 
@@ -136,12 +147,15 @@ func (c *Client) GetForUpdate(ctx context.Context, path string) (secret Secret, 
 	return secret, policy.RequiresCAS || history.Settings.RequiresCAS, err
 }
 
-// GetWithHistory is [Client.Get] and [Client.GetHistory] in one read. The history is also valid with [ErrNotFound].
+// GetWithHistory is [Client.Get] and [Client.GetHistory] in one read. The history is also valid with [ErrNotFound]
+// and with an [*UnreadableError].
 func (c *Client) GetWithHistory(ctx context.Context, path string) (Secret, History, error) {
 	result, err := c.runRead(ctx, path, func(ctx context.Context) *register.ReaderResult {
 		return c.coordinator.ReadVersion(ctx, path, 0, false)
 	})
-	if err != nil {
+	if err != nil && result != nil {
+		return newEmptySecret(Revision(result.Revision)), newHistory(result.UnreadableState), err
+	} else if err != nil {
 		return Secret{}, History{}, err
 	}
 	secret, err := c.openSecret(path, result, false)

@@ -20,9 +20,20 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 		return c.readLatest(ctx, path)
 	})
 	if err != nil {
-		return Secret{}, err
+		return newEmptySecret(getUnreadableRevision(err)), err
 	}
 	return c.openSecret(path, result, false)
+}
+
+// newEmptySecret returns the result of a read that has established revision, but returns an error.
+func newEmptySecret(revision Revision) Secret { return Secret{Metadata: Metadata{Revision: revision}} }
+
+// getUnreadableRevision returns zero unless err is an [*UnreadableError].
+func getUnreadableRevision(err error) Revision {
+	if unreadable, isUnreadable := errors.AsType[*UnreadableError](err); isUnreadable {
+		return unreadable.Revision
+	}
+	return Revision{}
 }
 
 func (c *Client) readLatest(ctx context.Context, path string) *register.ReaderResult {
@@ -32,7 +43,8 @@ func (c *Client) readLatest(ctx context.Context, path string) *register.ReaderRe
 	return result
 }
 
-// runRead admits read, and returns its result if that is answered.
+// runRead admits read, and returns an error unless its result is answered. With an [*UnreadableError] it also
+// returns the result.
 func (c *Client) runRead(
 	ctx context.Context, path string, read func(context.Context) *register.ReaderResult,
 ) (*register.ReaderResult, error) {
@@ -53,7 +65,7 @@ func (c *Client) runRead(
 		ErrUnavailable, path, context.Cause(ctx))
 	if result.UnreadableVersion != 0 {
 		err = fmt.Errorf("%w; the version is %d", err, result.UnreadableVersion)
-		err = &UnreadableError{Version: result.UnreadableVersion, Cause: err}
+		return result, &UnreadableError{Version: result.UnreadableVersion, Revision: Revision(result.Revision), Cause: err}
 	}
 	return nil, err
 }
@@ -65,6 +77,7 @@ func newMetadata(result *register.ReaderResult) Metadata {
 	}
 	return Metadata{
 		Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt), CustomMetadata: CustomMetadata{labels},
+		PutAt: convertOptionalTimestamp(value.PutAt), Revision: Revision(result.Revision),
 	}
 }
 
@@ -73,16 +86,18 @@ func (c *Client) openSecret(path string, result *register.ReaderResult, includes
 	value, metadata := &result.Value, newMetadata(result)
 	switch {
 	case value.Version == 0:
-		return Secret{}, ErrNotFound
+		return newEmptySecret(metadata.Revision), ErrNotFound
 	case !value.HasSecret(), value.IsSoftDeleted() && !includesSoftDeleted:
-		return Secret{}, newDeletedError(value, metadata)
+		return newEmptySecret(metadata.Revision), newDeletedError(value, metadata)
 	}
 	envelope, err := c.authenticateValue(path, value.GetPayloadWriteID(), result.Secret)
-	if errors.Is(err, writerkey.ErrUnknownKey) && !c.writerKeys.GetRing().ReplacesKeysOf(c.clusterID, metadata.CreatedAt) {
+	if errors.Is(err, writerkey.ErrUnknownKey) &&
+		!c.writerKeys.GetRing().ReplacesKeysOf(c.clusterID, convertTimestamp(value.GetWriterTime())) {
 		return Secret{}, fmt.Errorf("%w; writer_key_file may be an outdated copy, or the ring of another cluster", err)
 	}
 	if err != nil {
-		return Secret{}, &UnreadableError{Version: value.Version, Cause: err}
+		return newEmptySecret(metadata.Revision),
+			&UnreadableError{Version: value.Version, Revision: metadata.Revision, Cause: err}
 	}
 	return Secret{Metadata: metadata, Value: envelope.Value, WriterKeyID: envelope.KeyID.String()}, nil
 }

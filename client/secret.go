@@ -17,8 +17,13 @@ const (
 type Metadata struct {
 	// Version counts the puts to the path, from 1. A delete keeps the version.
 	Version uint64
-	// CreatedAt is the writer's clock at the put. It orders nothing.
+	// CreatedAt is the writer's clock at the put, or the time that an import has kept. It orders nothing.
 	CreatedAt time.Time
+	// PutAt is [VersionInfo.PutAt]. Only a read sets it.
+	PutAt time.Time
+	// Revision is that of the path. A read also sets it with [ErrNotFound] and with an [*UnreadableError].
+	// A write sets it only if it has required a revision.
+	Revision Revision
 	// CustomMetadata is that of the path at the time of the operation.
 	CustomMetadata CustomMetadata
 }

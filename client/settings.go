@@ -71,6 +71,8 @@ type SettingsChange struct {
 	CustomMetadata *CustomMetadata
 	// ExpectedRevision makes the change conditional on [Settings.Revision].
 	ExpectedRevision *uint64
+	// RequiredRevision makes the change fail with a [*ConflictError] unless the path has that revision.
+	RequiredRevision *Revision
 	// KeepsVersions refuses a lower version limit, as if the client lacked the right to delete.
 	KeepsVersions bool
 }
@@ -85,6 +87,9 @@ func (c *Client) UpdateSettings(ctx context.Context, path string, change Setting
 	}}
 	if err := validateVersionLimit(change.MaxVersions); err != nil {
 		return err
+	}
+	if change.RequiredRevision != nil {
+		command.RequiredRevision = new(register.Revision(*change.RequiredRevision))
 	}
 	if change.MaxVersions != nil {
 		command.Change.MaxVersions = new(uint8(*change.MaxVersions))

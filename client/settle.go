@@ -39,7 +39,7 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 	case register.StatusApplied:
 		return newWriteMetadata(&result, cmp.Or(write.command.ImportedAt, write.command.IssuedAt)), nil
 	case register.StatusConflict:
-		return Metadata{}, newConflictError(&write.command, result.Version)
+		return Metadata{}, newConflictError(&write.command, &result)
 	case register.StatusSuperseded:
 		return Metadata{}, fmt.Errorf("%w: the write has no effect, because a check-and-set of %q has settled it", ErrUnavailable, write.path)
 	default:

@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -54,7 +52,11 @@ func newActionCommand(name string, action client.Action, summary, description st
 					for index, version := range listedVersions {
 						versions[index] = uint64(version)
 					}
-					return applyToVersions(ctx, vault, arguments[0], action, versions)
+					if action == client.ActionUndelete {
+						return vault.UndeleteVersions(ctx, arguments[0], versions)
+					}
+					_, err := vault.ApplyToVersions(ctx, arguments[0], action, versions)
+					return err
 				}
 				// Earlier releases document this command as the way to discard all tokens.
 				if arguments[0] == token.TablePath && action == client.ActionDestroy && expectedVersion == 0 {
@@ -74,24 +76,4 @@ func newActionCommand(name string, action client.Action, summary, description st
 		command.MarkFlagsMutuallyExclusive("metadata", "versions")
 	}
 	return command
-}
-
-// applyToVersions fails after an undelete that has left one of versions unreadable.
-func applyToVersions(
-	ctx context.Context, vault *client.Client, path string, action client.Action, versions []uint64,
-) error {
-	if _, err := vault.ApplyToVersions(ctx, path, action, versions); err != nil || action != client.ActionUndelete {
-		return err
-	}
-	history, err := vault.GetHistory(ctx, path)
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return nil //nolint:nilerr // The undelete has applied, and its caller may lack the right to read.
-	}
-	for _, version := range versions {
-		isRestored := func(info client.VersionInfo) bool { return info.Version == version && info.HasSecret() }
-		if !slices.ContainsFunc(history.Versions, isRestored) {
-			return fmt.Errorf("%w: version %d is erased or not retained", client.ErrNotFound, version)
-		}
-	}
-	return nil
 }

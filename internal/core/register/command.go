@@ -70,6 +70,10 @@ type Command struct {
 	HasCondition    bool
 	ExpectedVersion uint64
 	RequiredState   RequiredState
+	// RequiredRevision, unless nil, makes the command conflict with any other [Value.Revision].
+	RequiredRevision *Revision
+	// RollbackTarget, unless 0, makes the command the [Value.Rollback] of that target time.
+	RollbackTarget  Timestamp
 	Locations       Locations
 	Stripe          uint8
 	PreviousWriteID sharing.WriteID
@@ -106,6 +110,8 @@ func (m *Command) Code(c *codec.Codec) {
 	c.Bool(&m.HasCondition)
 	codec.Uint(c, &m.ExpectedVersion)
 	codec.Index(c, &m.RequiredState, requiredStateCount)
+	codec.Optional(c, &m.RequiredRevision, (*Revision).Code)
+	codec.Uint(c, &m.RollbackTarget)
 	codec.Uint(c, &m.VersionLimit)
 	m.Locations.Code(c)
 	codec.Index(c, &m.Stripe, placement.StripeCount)
@@ -214,14 +220,8 @@ func (s *State) applyOnce(command *Command) Outcome {
 				value.OriginalWriteID = value.GetPayloadWriteID()
 				value.WriteID, value.RefreshedAt, value.Locations = command.WriteID, max(command.IssuedAt, 1), command.Locations
 			})
-		case command.Kind == CommandPut:
-			s.applyPut(command)
-		case command.Kind == CommandUndelete:
-			s.applyUndelete(command)
-		case command.Kind == CommandConfigure:
-			s.applyConfiguration(command)
 		default:
-			s.applyDelete(command)
+			s.applyChange(command)
 		}
 		now := command.getDecisionTime()
 		decision = Decision{

@@ -1,19 +1,23 @@
 package register
 
-// RequiredState is the part of a condition that the version cannot express, because delete,
-// undelete, destroy and purge all keep the version.
+import "slices"
+
+// RequiredState is a condition for a caller that has read nothing, or only a version number. A change
+// that follows from a read requires its [Revision] instead.
 type RequiredState uint8
 
 const (
 	// StateAny accepts every state.
 	StateAny RequiredState = iota
-	// StateReadable requires a version that is not deleted.
+	// StateReadable requires that the latest version is not deleted.
 	StateReadable
 	// StateUnreadable requires an unwritten path, or a version with any kind of [Deletion].
 	StateUnreadable
 	// StatePurgedAsUnwritten accepts every state, but a purged path has version 0 in the
 	// condition and in the outcome of a conflict.
 	StatePurgedAsUnwritten
+	// StateListedSecrets requires that each of [Command.Versions] is retained, and has a secret.
+	StateListedSecrets
 	requiredStateCount
 )
 
@@ -25,9 +29,20 @@ func (v *Value) getComparedVersion(command *Command) uint64 {
 	return v.Version
 }
 
+// isConditional reports whether m names the version or the revision that it replaces.
+func (m *Command) isConditional() bool { return m.HasCondition || m.RequiredRevision != nil }
+
+// lacksSecret reports whether version is absent or erased.
+func (s *State) lacksSecret(version uint64) bool {
+	value := s.FindVersion(version)
+	return value == nil || !value.HasSecret()
+}
+
 // hasConflict reports whether s fails a condition of command.
 func (s *State) hasConflict(command *Command) bool {
 	if command.HasCondition && command.ExpectedVersion != s.getComparedVersion(command) ||
+		command.RequiredRevision != nil && *command.RequiredRevision != s.Revision ||
+		command.RequiredState == StateListedSecrets && slices.ContainsFunc(command.Versions, s.lacksSecret) ||
 		command.RequiredState == StateReadable && !s.IsReadable() ||
 		command.RequiredState == StateUnreadable && s.IsReadable() {
 		return true
@@ -42,6 +57,6 @@ func (s *State) hasConflict(command *Command) bool {
 	case command.ImportedVersion != 0:
 		return command.ImportedVersion <= s.Version
 	default:
-		return !command.HasCondition && (command.Policy.RequiresCAS || s.Settings.RequiresCAS)
+		return !command.isConditional() && (command.Policy.RequiresCAS || s.Settings.RequiresCAS)
 	}
 }

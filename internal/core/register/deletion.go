@@ -51,6 +51,9 @@ func (s *State) applyDelete(command *Command) {
 	if isPurge {
 		s.History, s.CustomMetadata = History{DestroyedVersion: s.DestroyedVersion}, ""
 	}
+	if !isSoft {
+		s.DestroyedAt = cmp.Or(command.voterTime, command.IssuedAt)
+	}
 }
 
 func (s *State) applyUndelete(command *Command) {

@@ -52,6 +52,14 @@ type candidate struct {
 	check *itemCheck
 }
 
+// getState returns nil unless the read needs the history.
+func (c *candidate) getState() *State {
+	if c.history == nil {
+		return nil
+	}
+	return &State{Value: c.value, History: *c.history}
+}
+
 // addCandidate keeps different values under one ballot apart, because one of them is a lie.
 // history may be nil.
 func (e *evidence) addCandidate(ballot Ballot, value *Value, history *History) *candidate {

@@ -13,7 +13,8 @@ import (
 // series of puts, such as those of a retry loop.
 const minStableTime Timestamp = 60_000_000
 
-// RetainedVersion is a version that a put has replaced. Its CheckedVersion and CustomMetadata are zero.
+// RetainedVersion is a version that a put has replaced. Its CheckedVersion, CustomMetadata, Revision
+// and Rollback are zero.
 type RetainedVersion struct {
 	Value
 	// ReplacedAt is the voters' time of the put that followed.
@@ -36,17 +37,21 @@ func (v *RetainedVersion) Code(c *codec.Codec) {
 type History struct {
 	// Retained is in descending order of version.
 	Retained []RetainedVersion
-	// LatestSince is the voters' time of the last put, or 0 if that retained nothing.
+	// LatestSince is the voters' time of the last put, if that has record format 8 and a limit above 1. It is
+	// otherwise 0. See [State.GetLastPutTime].
 	LatestSince Timestamp
 	// DestroyedVersion is the highest version that a destroy or a purge has named. It never falls.
 	DestroyedVersion uint64
-	Settings         Settings
+	// DestroyedAt is the voters' time of the last destroy or purge under record format 9 and above, or 0.
+	DestroyedAt Timestamp
+	Settings    Settings
 }
 
 // Code implements [codec.Message].
 func (h *History) Code(c *codec.Codec) {
 	hasDestroyedVersion, hasSettings := h.DestroyedVersion != 0, h.Settings != Settings{}
-	c.Flags(&hasDestroyedVersion, &hasSettings)
+	hasDestroyTime := h.DestroyedAt != 0 // Format 8 has no third flag.
+	c.Flags(&hasDestroyedVersion, &hasSettings, &hasDestroyTime)
 	codec.List(c, &h.Retained, (*RetainedVersion).Code)
 	c.Require(len(h.Retained) <= MaxVersionCount)
 	codec.Uint(c, &h.LatestSince)
@@ -55,6 +60,9 @@ func (h *History) Code(c *codec.Codec) {
 	}
 	if hasSettings {
 		h.Settings.Code(c)
+	}
+	if hasDestroyTime {
+		codec.Uint(c, &h.DestroyedAt)
 	}
 }
 
@@ -71,7 +79,7 @@ func (h *History) isLogicallyEqual(other *History) bool {
 
 func (h *History) hasEqualScalars(other *History) bool {
 	return h.LatestSince == other.LatestSince && h.DestroyedVersion == other.DestroyedVersion &&
-		h.Settings == other.Settings
+		h.DestroyedAt == other.DestroyedAt && h.Settings == other.Settings
 }
 
 // selectVersion returns version among latest and history, which may be nil. Version 0 selects latest. The
@@ -176,33 +184,41 @@ func (s *State) updateWrite(writeID sharing.WriteID, update func(*Value)) {
 	})
 }
 
+// GetLastPutTime returns the voters' time of the last put, or 0 if an earlier release has not recorded it.
+func (s *State) GetLastPutTime() Timestamp { return cmp.Or(s.PutAt, s.LatestSince) }
+
 // applyPut adds the next version. Unless the limit is 1, it keeps the versions within the limit, and the
 // newest stable one that has items.
 func (s *State) applyPut(command *Command) {
-	previous := s.Value
+	previous, now := s.Value, cmp.Or(command.voterTime, command.IssuedAt)
+	previous.PutAt, s.LatestSince = s.GetLastPutTime(), 0
 	s.Value = Value{
 		Version: max(s.Version+1, command.ImportedVersion), WriteID: command.WriteID,
-		CreatedAt: cmp.Or(command.ImportedAt, command.IssuedAt), Locations: command.Locations,
+		CreatedAt: cmp.Or(command.ImportedAt, command.IssuedAt), PutAt: now, Locations: command.Locations,
 		CheckedVersion: s.CheckedVersion, CustomMetadata: s.CustomMetadata,
 	}
-	if command.HasCondition {
+	if command.ImportedAt != 0 {
+		s.SplitAt = command.IssuedAt
+	}
+	if command.isConditional() {
 		s.CheckedVersion = s.Version
 	}
 	limit := uint64(s.Settings.GetVersionLimit(command.Policy))
 	if limit == 1 {
-		s.Retained, s.LatestSince = nil, 0
+		s.Retained = nil
 		return
 	}
-	now := cmp.Or(command.voterTime, command.IssuedAt)
 	candidates := make([]RetainedVersion, 0, len(s.Retained)+1)
 	if previous.Version != 0 && previous.Deletion != DeletionPurged {
 		previous.CheckedVersion, previous.CustomMetadata = 0, ""
+		previous.Revision, previous.Rollback = Revision{}, Rollback{}
 		candidates = append(candidates, RetainedVersion{
 			Value: previous, ReplacedAt: now, ExpiresAt: now + cmp.Or(command.Policy.Retention, DefaultRetention),
-			IsStable: now > cmp.Or(s.LatestSince, previous.CreatedAt)+minStableTime,
+			// A version without PutAt precedes the upgrade, and counts as stable.
+			IsStable: now > previous.PutAt+minStableTime,
 		})
 	}
-	candidates, s.LatestSince = append(candidates, s.Retained...), now
+	candidates = append(candidates, s.Retained...)
 	stableIndex := slices.IndexFunc(candidates, func(v RetainedVersion) bool { return v.IsStable && v.HasSecret() })
 	kept := candidates[:0]
 	for index, candidate := range candidates {

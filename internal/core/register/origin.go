@@ -27,7 +27,7 @@ func (p *Proposer) findOrigin(value *Value) (origin *Origin) {
 		return nil
 	}
 	considerOrigin := func(candidate *Origin) {
-		if candidate == nil || len(candidate.Certificate) == 0 || candidate.Proposal.State.Value != *value {
+		if candidate == nil || len(candidate.Certificate) == 0 || !candidate.Proposal.State.IsEqualExceptRevision(value) {
 			return
 		}
 		isLowest := origin == nil || origin.Proposal.Ballot.IsAbove(candidate.Proposal.Ballot)

@@ -77,6 +77,10 @@ type ReaderResult struct {
 	UnreadableVersion uint64
 	// UnreadableValue is the value of UnreadableVersion, if that is nonzero.
 	UnreadableValue *Value
+	// UnreadableState is the State of UnreadableValue.
+	UnreadableState *State
+	// Revision is that of the path in the state of Value, or of UnreadableValue.
+	Revision Revision
 	// IsContended is true if a write was in progress on the key.
 	IsContended bool
 }
@@ -282,9 +286,7 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 		needsShares := c.selected.IsReadable() || r.IncludesSoftDeleted && c.selected.IsSoftDeleted()
 		if !needsShares || r.evidence.selection.OmitsSecret || r.combineShares(c.selected) {
 			r.result.IsAnswered, r.result.Value, r.result.UnreadableVersion = true, *c.selected, 0
-			if c.history != nil {
-				r.result.State = &State{Value: c.value, History: *c.history}
-			}
+			r.result.Revision, r.result.State = c.value.Revision, c.getState()
 			r.Abort()
 			return nil
 		}
@@ -298,6 +300,7 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 	}
 	if unreadable != nil && r.layout.IsPromiseQuorum(r.evidence.answered) {
 		r.result.UnreadableVersion, r.result.UnreadableValue = unreadable.selected.Version, unreadable.selected
+		r.result.Revision, r.result.UnreadableState = unreadable.value.Revision, unreadable.getState()
 	}
 	return target
 }

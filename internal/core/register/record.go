@@ -313,13 +313,13 @@ func (r *Record) Merge(donor *Record) (isChanged bool) {
 }
 
 func (r *Record) hasAcceptedValue(proposal *Proposal) bool {
-	return r.Accepted != nil && r.Accepted.State.Value == proposal.State.Value
+	return r.Accepted != nil && r.Accepted.State.IsEqualExceptRevision(&proposal.State.Value)
 }
 
 func (r *Record) setAccepted(proposal *Proposal, isInherited bool) {
 	r.DiscardedBallot = r.getDiscardedBallot()
 	r.IsLegacy = r.IsLegacy && r.hasAcceptedValue(proposal)
-	if r.Origin != nil && r.Origin.State.Value != proposal.State.Value {
+	if r.Origin != nil && !r.Origin.State.IsEqualExceptRevision(&proposal.State.Value) {
 		r.Origin = nil
 	}
 	r.Accepted, r.IsInherited = proposal, isInherited

@@ -46,9 +46,14 @@ func (b *Ballot) Code(c *codec.Codec) {
 // Value is one version. That of a [State] is the latest, and all that a plain read needs.
 type Value struct {
 	// Version is 0 if the path was never written.
-	Version   uint64
-	WriteID   sharing.WriteID
+	Version uint64
+	WriteID sharing.WriteID
+	// CreatedAt is the writer's clock at the put, or the time that an import has supplied. It is only displayed.
 	CreatedAt Timestamp
+	// PutAt is the voters' time of the put, or 0 for a version of a record format below 9.
+	PutAt Timestamp
+	// SplitAt is the writer's clock at the put if an import has supplied CreatedAt, and otherwise 0.
+	SplitAt Timestamp
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
 	DeletedAt Timestamp
 	Deletion  Deletion
@@ -62,6 +67,20 @@ type Value struct {
 	CheckedVersion uint64
 	// CustomMetadata belongs to the path, and is set only in its latest value, even at version 0.
 	CustomMetadata CustomMetadata
+	// Revision and Rollback belong to the path, like CustomMetadata.
+	Revision Revision
+	Rollback Rollback
+}
+
+// GetWriterTime returns the writer's clock at the put of v. For an import under record format 8, only the
+// imported time is known.
+func (v *Value) GetWriterTime() Timestamp { return cmp.Or(v.SplitAt, v.CreatedAt) }
+
+// GetSplitTime returns the time of the put or refresh that created the items of v. The voters' time bounds that
+// of a put, so that a writer's fast clock hides no later replacement of a holder.
+func (v *Value) GetSplitTime() Timestamp {
+	writerTime := v.GetWriterTime()
+	return cmp.Or(v.RefreshedAt, min(writerTime, cmp.Or(v.PutAt, writerTime)))
 }
 
 // GetPayloadWriteID returns the write ID that the payload of v is bound to.
@@ -91,7 +110,9 @@ func (v *Value) codeWithFlag(c *codec.Codec, flag *bool) {
 	isDeleted, isRefreshed, hasKind := v.DeletedAt != 0, v.RefreshedAt != 0, v.Deletion != DeletionErased
 	isChecked := v.CheckedVersion != 0    // Format 2 has no fourth flag.
 	hasMetadata := v.CustomMetadata != "" // Format 7 has no flag after the fourth.
-	if c.Flags(&isDeleted, &isRefreshed, &hasKind, &isChecked, &hasMetadata, flag); isDeleted {
+	extension := v.getExtensionFlags()
+	isExtended := extension != extensionFlags{} // Format 8 has no seventh flag.
+	if c.Flags(&isDeleted, &isRefreshed, &hasKind, &isChecked, &hasMetadata, flag, &isExtended); isDeleted {
 		codec.Uint(c, &v.DeletedAt)
 	}
 	if hasKind {
@@ -113,6 +134,9 @@ func (v *Value) codeWithFlag(c *codec.Codec, flag *bool) {
 	if hasMetadata {
 		v.CustomMetadata.Code(c)
 		c.Require(v.CustomMetadata != "")
+	}
+	if isExtended {
+		v.codeExtension(c, extension)
 	}
 	v.Locations.Code(c)
 }

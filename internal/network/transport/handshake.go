@@ -14,7 +14,7 @@ import (
 
 const (
 	// ProtocolName is the ALPN name of the wire format. It includes the version.
-	ProtocolName = "sharevault/4"
+	ProtocolName = "sharevault/5"
 	// dialTimeout is short, so that the kernel's SYN backoff does not delay
 	// the reconnection after a partition. It excludes name resolution.
 	dialTimeout = time.Second

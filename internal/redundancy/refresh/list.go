@@ -1,7 +1,6 @@
 package refresh
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -181,9 +180,7 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 }
 
 // GetDealTime returns the time of the put or refresh that created the items of value.
-func GetDealTime(value *register.Value) register.Timestamp {
-	return cmp.Or(value.RefreshedAt, value.CreatedAt)
-}
+func GetDealTime(value *register.Value) register.Timestamp { return value.GetSplitTime() }
 
 // findReasons covers all four stripes, because the group of another stripe may lack the record.
 func (h *Holder) findReasons(request *ListRequest, key placement.KeyID, value *register.Value) (reasons Reasons) {

@@ -15,7 +15,8 @@ func (n *node) serveAccept(request *transport.Request, message *register.AcceptR
 		n.logFailure("store a certificate", n.replica.AddSigner(message.Proposal.Signature.Signer, message.Certificate))
 	}
 	// The authorization has not verified an origin that this node did not need.
-	if origin := message.Origin; origin != nil && origin.Proposal.State.Value == message.Proposal.State.Value &&
+	if origin := message.Origin; origin != nil &&
+		origin.Proposal.State.IsEqualExceptRevision(&message.Proposal.State.Value) &&
 		origin.Proposal.VerifySignature(n.verifier, message.Path, origin.Certificate) == nil {
 		n.logFailure("store a certificate", n.replica.AddSigner(origin.Proposal.Signature.Signer, origin.Certificate))
 	} else {

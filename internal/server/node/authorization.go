@@ -261,10 +261,10 @@ func (n *node) authorizeBallot(peer *identity.Peer, path string, ballot register
 	return newDenial(peer, "%v this path", signing.ChangePermissions&^granted)
 }
 
-// keepsDeletion reports whether proposed differs from latest at most by its custom metadata, and by the
-// refresh of a soft-deleted secret.
+// keepsDeletion reports whether proposed differs from latest at most by its custom metadata and revision,
+// and by the refresh of a soft-deleted secret.
 func keepsDeletion(proposed register.Value, latest *register.Value) bool {
-	proposed.CustomMetadata = latest.CustomMetadata
+	proposed.CustomMetadata, proposed.Revision, proposed.Rollback = latest.CustomMetadata, latest.Revision, latest.Rollback
 	return proposed == *latest || latest.IsSoftDeleted() && latest.IsLogicallyEqual(&proposed)
 }
 
@@ -278,7 +278,8 @@ func addsReadableVersion(proposed, known *register.State) bool {
 		if !value.IsReadable() {
 			continue
 		}
-		if known == nil || known.FindVersion(value.Version) == nil || *known.FindVersion(value.Version) != *value {
+		if known == nil || known.FindVersion(value.Version) == nil ||
+			!known.FindVersion(value.Version).IsEqualExceptRevision(value) {
 			return true
 		}
 	}
@@ -291,7 +292,8 @@ func (n *node) authorizeAccept(peer *identity.Peer, request *register.AcceptRequ
 	path, proposal, origin := request.Path, &request.Proposal, request.Origin
 	denial := n.authorizeBallot(peer, path, proposal.Ballot, proposal)
 	if origin == nil || !errors.Is(denial, client.ErrPermissionDenied) || !(signing.Rights{Peer: peer}).MayPropose(path) ||
-		origin.Proposal.State.Value != proposal.State.Value || !proposal.Ballot.IsAbove(origin.Proposal.Ballot) {
+		!origin.Proposal.State.IsEqualExceptRevision(&proposal.State.Value) ||
+		!proposal.Ballot.IsAbove(origin.Proposal.Ballot) {
 		return denial
 	}
 	record, err := n.replica.GetRecord(n.clusterMap.HashPath(path))

@@ -31,18 +31,14 @@ func (s *MemoryStore) ApplyAction(
 	_ context.Context, path string, action client.Action, expectedVersion uint64,
 ) (version uint64, err error) {
 	err = s.useRecord(path, func(r *record) error {
-		latest := r.getLatest()
-		switch {
-		case expectedVersion != 0 && expectedVersion != latest.Version:
-			return &client.ConflictError{ExpectedVersion: expectedVersion, CurrentVersion: latest.Version}
-		case action == client.ActionUndelete && (latest.Version == 0 || !latest.HasSecret()):
-			return client.ErrNotFound
+		latest := r.getLatest().Version
+		if expectedVersion != 0 && expectedVersion != latest {
+			return &client.ConflictError{ExpectedVersion: expectedVersion, CurrentVersion: latest}
 		}
-		version = latest.Version
-		r.applyAction(action, func(candidate uint64) bool { return candidate == version || action >= client.ActionDestroy })
-		if action == client.ActionPurge {
-			r.versions, r.settings = r.versions[:min(len(r.versions), 1)], client.Settings{}
+		if err := r.applyToSelection(action, nil); err != nil {
+			return err
 		}
+		version = latest
 		return nil
 	})
 	return version, err
@@ -54,15 +50,50 @@ func (s *MemoryStore) ApplyToVersions(
 ) (latest uint64, err error) {
 	err = s.useRecord(path, func(r *record) error {
 		latest = r.getLatest().Version
-		for _, version := range versions {
-			if action == client.ActionDestroy && version <= latest {
-				r.destroyedVersion = max(r.destroyedVersion, version)
-			}
-		}
-		r.applyAction(action, func(candidate uint64) bool { return slices.Contains(versions, candidate) })
-		return nil
+		return r.applyToSelection(action, append([]uint64{}, versions...))
 	})
 	return latest, err
+}
+
+// ApplyAtRevision applies action to versions, or to its default ones for nil, if path has revision.
+func (s *MemoryStore) ApplyAtRevision(
+	_ context.Context, path string, action client.Action, versions []uint64, revision client.Revision,
+) (next client.Revision, err error) {
+	err = s.useRecord(path, func(r *record) error {
+		if err := r.checkRevision(&revision); err != nil {
+			return err
+		}
+		if err := r.applyToSelection(action, versions); err != nil {
+			return err
+		}
+		next = r.revision
+		return nil
+	})
+	return next, err
+}
+
+func (r *record) applyToSelection(action client.Action, versions []uint64) error {
+	latest := r.getLatest()
+	if versions == nil && action == client.ActionUndelete && (latest.Version == 0 || !latest.HasSecret()) {
+		return client.ErrNotFound
+	}
+	for _, version := range versions {
+		if action == client.ActionDestroy && version <= latest.Version {
+			r.destroyedVersion = max(r.destroyedVersion, version)
+		}
+	}
+	r.applyAction(action, func(candidate uint64) bool {
+		return slices.Contains(versions, candidate) ||
+			versions == nil && (candidate == latest.Version || action >= client.ActionDestroy)
+	})
+	if action == client.ActionPurge {
+		r.versions, r.settings = r.versions[:min(len(r.versions), 1)], client.Settings{}
+	}
+	if action >= client.ActionDestroy {
+		r.destroyedAt = time.Now()
+	}
+	r.advanceRevision()
+	return nil
 }
 
 func (r *record) applyAction(action client.Action, isSelected func(version uint64) bool) {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,23 @@ type record struct {
 	versions         []storedVersion
 	settings         client.Settings
 	destroyedVersion uint64
+	destroyedAt      time.Time
+	revision         client.Revision
+}
+
+// advanceRevision must follow each applied change.
+func (r *record) advanceRevision() {
+	r.revision = client.Revision{
+		Incarnation: cmp.Or(r.revision.Incarnation, rand.Uint64()|1), Number: r.revision.Number + 1, ChangeID: rand.Uint64(),
+	}
+}
+
+// checkRevision accepts a nil required.
+func (r *record) checkRevision(required *client.Revision) error {
+	if required != nil && *required != r.revision {
+		return &client.ConflictError{CurrentVersion: r.getLatest().Version, IsRevisionMismatch: true}
+	}
+	return nil
 }
 
 // getLatest returns version 0 if r was never written.
@@ -87,24 +105,28 @@ func (s *MemoryStore) GetForUpdate(_ context.Context, path string) (secret clien
 
 func (r *record) readVersion(version uint64) (client.Secret, error) {
 	index := slices.IndexFunc(r.versions, func(v storedVersion) bool { return version == 0 || v.Version == version })
+	empty := client.Secret{Metadata: client.Metadata{Revision: r.revision}}
 	if index < 0 {
-		return client.Secret{}, client.ErrNotFound
+		return empty, client.ErrNotFound
 	}
 	found := r.versions[index]
 	metadata := r.getMetadata(found.VersionInfo)
 	if !found.IsReadable() {
-		return client.Secret{}, &client.DeletedError{Metadata: metadata, DeletedAt: found.DeletedAt, Kind: found.Deletion}
+		return empty, &client.DeletedError{Metadata: metadata, DeletedAt: found.DeletedAt, Kind: found.Deletion}
 	}
 	return client.Secret{Metadata: metadata, Value: bytes.Clone(found.value)}, nil
 }
 
 func (r *record) getMetadata(info client.VersionInfo) client.Metadata {
-	return client.Metadata{Version: info.Version, CreatedAt: info.CreatedAt, CustomMetadata: r.settings.CustomMetadata}
+	return client.Metadata{
+		Version: info.Version, CreatedAt: info.CreatedAt, PutAt: info.PutAt, Revision: r.revision,
+		CustomMetadata: r.settings.CustomMetadata,
+	}
 }
 
 // Put stores value as the next version of path.
 func (s *MemoryStore) Put(_ context.Context, path string, value []byte) (client.Metadata, error) {
-	return s.storeValue(path, value, client.Metadata{}, func(r *record) error {
+	return s.storeValue(path, value, client.Metadata{}, nil, func(r *record) error {
 		if s.policy.RequiresCAS || r.settings.RequiresCAS {
 			return client.ErrCASRequired
 		}
@@ -137,13 +159,18 @@ func (s *MemoryStore) PutIf(
 func (s *MemoryStore) PutImported(
 	_ context.Context, path string, value []byte, original client.Metadata, condition client.Condition,
 ) (client.Metadata, error) {
-	return s.storeValue(path, value, original, func(r *record) error {
+	var required *client.Revision
+	if condition.HasRevision {
+		required = &condition.Revision
+	}
+	return s.storeValue(path, value, original, required, func(r *record) error {
 		version, state := r.getLatest().Version, condition.State
 		isTaken := original.Version != 0 && original.Version <= version
 		if state == client.StatePurgedAsUnwritten && r.isPurged() {
 			version = 0
 		}
-		if isTaken || condition.Version != version || state == client.StateReadable && !r.isReadable() ||
+		if isTaken || !condition.HasRevision && condition.Version != version ||
+			state == client.StateReadable && !r.isReadable() ||
 			state == client.StateUnreadable && r.isReadable() {
 			return &client.ConflictError{ExpectedVersion: condition.Version, CurrentVersion: version, RequiredState: state}
 		}
@@ -152,24 +179,30 @@ func (s *MemoryStore) PutImported(
 }
 
 func (s *MemoryStore) storeValue(
-	path string, value []byte, original client.Metadata, checkCondition func(*record) error,
+	path string, value []byte, original client.Metadata, required *client.Revision,
+	checkCondition func(*record) error,
 ) (metadata client.Metadata, err error) {
 	err = s.useRecord(path, func(r *record) error {
-		if err := cmp.Or(client.ValidateValue(value), checkCondition(r)); err != nil {
+		if err := cmp.Or(client.ValidateValue(value), r.checkRevision(required), checkCondition(r)); err != nil {
 			return err
 		}
 		info := client.VersionInfo{
 			Version: cmp.Or(original.Version, r.getLatest().Version+1), CreatedAt: cmp.Or(original.CreatedAt, time.Now()),
+			PutAt: time.Now(),
 		}
 		if r.isPurged() {
 			r.versions = nil
 		} else if len(r.versions) > 0 {
-			r.versions[0].ReplacedAt = info.CreatedAt
+			r.versions[0].ReplacedAt = info.PutAt
 		}
 		limit := uint64(s.getPolicyLocked().GetVersionLimit(r.settings))
 		r.versions = slices.DeleteFunc(slices.Insert(r.versions, 0, storedVersion{info, bytes.Clone(value)}),
 			func(v storedVersion) bool { return info.Version-v.Version >= limit })
+		r.advanceRevision()
 		metadata = r.getMetadata(info)
+		if metadata.PutAt = (time.Time{}); required == nil {
+			metadata.Revision = client.Revision{}
+		}
 		return nil
 	})
 	return metadata, err

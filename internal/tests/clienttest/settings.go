@@ -11,11 +11,11 @@ import (
 // GetHistory returns the versions and the settings of path.
 func (s *MemoryStore) GetHistory(_ context.Context, path string) (history client.History, err error) {
 	err = s.useRecord(path, func(r *record) error {
+		history = r.getHistory()
 		if r.settings.Revision == 0 && (len(r.versions) == 0 || r.isPurged()) {
 			_, err := r.readVersion(0)
 			return err
 		}
-		history = r.getHistory()
 		return nil
 	})
 	return history, err
@@ -34,7 +34,10 @@ func (s *MemoryStore) GetWithHistory(
 }
 
 func (r *record) getHistory() client.History {
-	history := client.History{Settings: r.settings, DestroyedVersion: r.destroyedVersion}
+	history := client.History{
+		Settings: r.settings, DestroyedVersion: r.destroyedVersion, Revision: r.revision, LastPutAt: r.getLatest().PutAt,
+		DestroyedAt: r.destroyedAt,
+	}
 	for _, version := range r.versions {
 		if !r.isPurged() {
 			history.Versions = append(history.Versions, version.VersionInfo)
@@ -57,12 +60,15 @@ func (s *MemoryStore) UpdateSettings(_ context.Context, path string, change clie
 		switch {
 		case changed.MaxVersions > client.MaxVersionLimit:
 			return client.ErrInvalidSetting
+		case r.checkRevision(change.RequiredRevision) != nil:
+			return r.checkRevision(change.RequiredRevision)
 		case change.ExpectedRevision != nil && (isRefused || *change.ExpectedRevision != old.Revision):
 			return client.ErrConflict
 		case isRefused:
 			return client.ErrPermissionDenied
 		}
 		r.settings = changed
+		r.advanceRevision()
 		return nil
 	})
 }
