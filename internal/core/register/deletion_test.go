@@ -58,7 +58,7 @@ func TestDeletionTransitions(t *testing.T) {
 			outcome = state.Apply(&received)
 		}
 		require.NoError(t, codec.Decode(codec.Encode(&state), &decoded), name)
-		test.expected.WriteID = state.WriteID
+		test.expected.WriteID, test.expected.Revision = state.WriteID, state.Revision
 		require.Equal(t, test.expected, decoded.Value, name)
 		require.Equal(t, test.isConflict, outcome.Status == StatusConflict, name)
 		hasItems := test.expected.Version != 0 && (test.expected.DeletedAt == 0 || test.expected.RetainedUntil != 0)

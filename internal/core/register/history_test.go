@@ -132,7 +132,8 @@ func TestDeletionsSelectVersions(t *testing.T) {
 	f.applyChange(SettingsChange{MaxVersions: new(uint8(7)), CustomMetadata: new(CustomMetadata("labels"))})
 	f.applyDelete(DeletionPurged)
 	f.applyPuts(1)
-	require.Equal(t, History{DestroyedVersion: 5, LatestSince: f.now}, f.History)
+	require.Equal(t, History{DestroyedVersion: 5, DestroyedAt: f.now - testSecond}, f.History)
+	require.Equal(t, f.now, f.GetLastPutTime())
 	require.Empty(t, f.CustomMetadata)
 }
 
