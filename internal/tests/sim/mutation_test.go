@@ -68,7 +68,7 @@ var mutations = []struct {
 	}, errErasedCurrent},
 	{"soft delete: never expire", []replacement{{"core/register/deletion.go", "if count < minClockCount {", "if count < 1<<30 {"}}, errNotConverged},
 	{"soft delete: ignore an undelete", []replacement{
-		{"core/register/command.go", "s.applyUndelete(command)", ""},
+		{"core/register/revision.go", "s.applyUndelete(command)", ""},
 	}, errNotLinearizable},
 	{"history: erase a retained version", []replacement{
 		{"storage/replica/retirement.go", "case kept == nil:", "case kept != &current.Value:"},
