@@ -132,7 +132,7 @@ func (d *Delegate) takeCommands() {
 	}
 }
 
-func (m *Command) isCheckAndSet() bool { return m.Kind == CommandPut && m.HasCondition }
+func (m *Command) isCheckAndSet() bool { return m.Kind == CommandPut && m.isConditional() }
 
 // updateTicket takes the lowest floor of the batch, which one lying relay cannot raise.
 func (d *Delegate) updateTicket() {

@@ -132,3 +132,9 @@ func TestValueWithoutExtensionHasTheEncodingOfFormat8(t *testing.T) {
 	require.Equal(t, Value{Version: 3, CreatedAt: 9}, value)
 	require.Equal(t, encoding, codec.Encode(&value))
 }
+
+// Such a put raises CheckedVersion, so a delegate must defer it for superseded puts, which could otherwise starve.
+func TestPutAtARevisionIsACheckAndSet(t *testing.T) {
+	require.True(t, (&Command{Kind: CommandPut, RequiredRevision: &Revision{}}).isCheckAndSet())
+	require.False(t, (&Command{Kind: CommandPut}).isCheckAndSet())
+}
