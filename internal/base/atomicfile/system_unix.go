@@ -7,11 +7,18 @@ import (
 	"syscall"
 )
 
+// copyOwner calls chown only to change the owner or group, because the systemd units forbid that call.
 func copyOwner(file string, reference os.FileInfo) error {
-	if owner, hasOwner := reference.Sys().(*syscall.Stat_t); hasOwner {
-		return os.Chown(file, int(owner.Uid), int(owner.Gid))
+	info, err := os.Stat(file)
+	if err != nil {
+		return err
 	}
-	return nil
+	actual, hasActual := info.Sys().(*syscall.Stat_t)
+	expected, hasExpected := reference.Sys().(*syscall.Stat_t)
+	if !hasActual || !hasExpected || actual.Uid == expected.Uid && actual.Gid == expected.Gid {
+		return nil
+	}
+	return os.Chown(file, int(expected.Uid), int(expected.Gid))
 }
 
 func syncDirectoryHandle(directory *os.File) error { return directory.Sync() }
