@@ -102,7 +102,10 @@ func (f *recoverFlags) runRecovery(ctx context.Context, directories []string, st
 			return err
 		}
 	}
-	disks := recovery.OpenDisks(directories, keys, clusterMap)
+	disks, err := recovery.OpenDisks(directories, keys, clusterMap)
+	if err != nil {
+		return err
+	}
 	defer func() { err = errors.Join(err, disks.Close()) }()
 	if f.writerKeyFile == "" {
 		fmt.Fprintln(stderr, "the writer is unverified: without --writer-keys, a value that a node forged is not detected")
@@ -163,6 +166,8 @@ func (f *recoverFlags) recoverPath(ctx context.Context, disks *recovery.DiskSet,
 		fmt.Fprintln(stderr, "warning:", warning)
 	}
 	switch {
+	case errors.Is(result.Err, recovery.ErrNoRecord) && disks.CountSkipped() > 0:
+		return fmt.Errorf("recover %q: %w, but %d directories were skipped", f.path, result.Err, disks.CountSkipped())
 	case errors.Is(result.Err, recovery.ErrDeleted) || errors.Is(result.Err, recovery.ErrNoRecord):
 		return fmt.Errorf("%w: %q: %w", client.ErrNotFound, f.path, result.Err)
 	case result.Err != nil:

@@ -11,6 +11,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/admin/recovery/recoverytest"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
+	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
 
 func TestRecoverCommand(t *testing.T) {
@@ -26,6 +27,12 @@ func TestRecoverCommand(t *testing.T) {
 	if err := errors.Join(writerkey.CreateRing(ringFile), cluster.WriterKeys.Save(ringFile), writerkey.CreateRing(otherRingFile)); err != nil {
 		t.Fatal(err)
 	}
+	lockedDirectory := t.TempDir()
+	running, err := store.Open(store.Options{Directory: lockedDirectory})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer running.Close()
 	testCases := []struct {
 		flags                          []string
 		expectedExitCode               int
@@ -42,6 +49,8 @@ func TestRecoverCommand(t *testing.T) {
 		{[]string{"--path", "live", "--writer-keys", otherRingFile}, exitFailure, "", "writer key is not in the key ring"},
 		{[]string{"--path", "deleted"}, exitNotFound, "", "is deleted"},
 		{[]string{"--path", "absent"}, exitNotFound, "", "no version"},
+		{[]string{"--path", "absent", t.TempDir()}, exitNotFound, "", "no version"},
+		{[]string{"--path", "absent", lockedDirectory}, exitFailure, "", "1 directories were skipped"},
 		{[]string{"--path", "live", "--write-id", "12"}, exitFailure, "", "32 hexadecimal digits"},
 		{[]string{"--all"}, exitFailure, "", "--all needs --output"},
 	}

@@ -51,7 +51,8 @@ func createDenseDisks(t *testing.T) *DiskSet {
 		require.NoError(t, storage.Sync(t.Context()))
 		require.NoError(t, storage.Close())
 	}
-	disks := OpenDisks(directories, []Key{{NodeKeys: nodeKeys}}, nil)
+	disks, err := OpenDisks(directories, []Key{{NodeKeys: nodeKeys}}, nil)
+	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, disks.Close()) })
 	disks.WriterKeys = writerKeys
 	return disks

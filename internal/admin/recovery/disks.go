@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
+	"github.com/wayward-custody/sharevault/internal/base/diskio"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
@@ -23,6 +25,8 @@ const maxKeyFileSize = 1024
 
 // ErrMissingKey reports a data directory that none of the node keys decrypts.
 var ErrMissingKey = errors.New("needs the node key of its node, which is none of the given keys")
+
+var errNoSegment = errors.New("contains no log segment")
 
 // Key is a node key file with its content.
 type Key struct {
@@ -52,6 +56,8 @@ func LoadKeys(paths []string) ([]Key, error) {
 			}
 			if nodeKeys, err := identity.LoadNodeKeys(file); err == nil {
 				keys = append(keys, Key{File: file, NodeKeys: nodeKeys})
+			} else if isResourceError(err) {
+				return nil, err
 			}
 		}
 		if len(keys) == previousCount {
@@ -92,17 +98,34 @@ type DiskSet struct {
 
 // OpenDisks opens each of directories with the key that matches it. A directory
 // that cannot be opened has [Disk.Err] set. clusterMap may be nil; with it, errors
-// name the nodes that hold missing shares.
-func OpenDisks(directories []string, keys []Key, clusterMap *placement.Map) *DiskSet {
+// name the nodes that hold missing shares. A limit of this process is no fault of a disk, and fails the call.
+func OpenDisks(directories []string, keys []Key, clusterMap *placement.Map) (*DiskSet, error) {
 	set := &DiskSet{clusterMap: clusterMap}
 	for _, directory := range directories {
 		disk := &Disk{Directory: directory}
 		set.Disks = append(set.Disks, disk)
 		if disk.Err = disk.openStore(keys); disk.Err == nil {
 			set.usable = append(set.usable, disk)
+		} else if isResourceError(disk.Err) {
+			return nil, errors.Join(fmt.Errorf("%w; %d of %d directories are open, and each segment needs a descriptor, "+
+				"so raise the limit (`ulimit -n`) or free memory", disk.Err, len(set.usable), len(directories)), set.Close())
 		}
 	}
-	return set
+	return set, nil
+}
+
+func isResourceError(err error) bool {
+	return diskio.IsDescriptorError(err) || errors.Is(err, syscall.ENOMEM)
+}
+
+// CountSkipped returns the number of directories that may hold a node's records, but were not opened.
+func (s *DiskSet) CountSkipped() (count int) {
+	for _, disk := range s.Disks {
+		if disk.Err != nil && !errors.Is(disk.Err, errNoSegment) && !errors.Is(disk.Err, os.ErrNotExist) {
+			count++
+		}
+	}
+	return count
 }
 
 func (d *Disk) openStore(keys []Key) error {
@@ -128,7 +151,7 @@ func (d *Disk) openStore(keys []Key) error {
 func (d *Disk) inspectStore(opened *store.Store) error {
 	statistics := opened.GetStatistics()
 	if statistics.DiskBytes == 0 {
-		return errors.New("contains no log segment")
+		return errNoSegment
 	}
 	d.DamagedRecordCount = statistics.DamagedRecordCount
 	owner, err := replica.ReadOwner(opened)

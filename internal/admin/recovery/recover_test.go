@@ -27,7 +27,8 @@ func openNodes(t *testing.T, cluster *recoverytest.Cluster, nodes []placement.No
 	t.Helper()
 	keys, err := LoadKeys([]string{cluster.KeyDirectory})
 	require.NoError(t, err)
-	disks := OpenDisks(cluster.ListDirectories(nodes...), keys, clusterMap)
+	disks, err := OpenDisks(cluster.ListDirectories(nodes...), keys, clusterMap)
+	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, disks.Close()) })
 	return disks
 }
@@ -135,7 +136,8 @@ func TestUnusableDirectoriesAreReported(t *testing.T) {
 	cluster.Stop()
 	keys, err := LoadKeys([]string{cluster.GetKeyFile(holders[0])})
 	require.NoError(t, err)
-	disks := OpenDisks(append(cluster.ListDirectories(holders[:2]...), t.TempDir(), filepath.Join(t.TempDir(), "absent")), keys, nil)
+	disks, err := OpenDisks(append(cluster.ListDirectories(holders[:2]...), t.TempDir(), filepath.Join(t.TempDir(), "absent")), keys, nil)
+	require.NoError(t, err)
 	defer func() { require.NoError(t, disks.Close()) }()
 	if disk := disks.Disks[0]; disk.Err != nil || disk.KeyFile != keys[0].File || *disk.Owner != holders[0] {
 		t.Errorf("first disk is %+v, expected node %v with key %s", disk, holders[0], keys[0].File)
