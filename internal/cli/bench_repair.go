@@ -90,5 +90,6 @@ func newRepairBenchCommand() *cobra.Command {
 	set.DurationVar(&options.Timeout, "timeout", 10*time.Minute, "longest wait for a healthy group")
 	set.BoolVar(&isVerbose, "verbose", false, "log the progress")
 	set.BoolVar(&isJSON, "json", false, "print the results as JSON")
+	acceptEmptyValue(command, "members", "scenarios")
 	return command
 }

@@ -54,6 +54,7 @@ func newDevCampaignCommand(directory *string) *cobra.Command {
 	set.StringSliceVar(&changeNames, "changes", []string{string(campaign.Grow), string(campaign.Rebuild), string(campaign.Drain), string(campaign.Lose)}, "operator tasks that run beside the faults, of grow, rebuild, drain and lose; empty for none")
 	set.DurationVar(&options.RoundInterval, "interval", 6*time.Second, "mean time between rounds of one or two faults")
 	set.BoolVar(&isJSON, "json", false, "print the report, with every fault, as JSON")
+	acceptEmptyValue(command, "changes", "faults")
 	return command
 }
 

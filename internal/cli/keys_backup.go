@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"os"
 	"strings"
 
@@ -54,9 +53,6 @@ func newKeysRestoreCommand() *cobra.Command {
 		Example: "  sharevault keys restore keys.age --identity backup.key --output restored",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if command.Flags().Changed("output") && outputDirectory == "" {
-				return errors.New("--output is empty, expected a new directory")
-			}
 			identities, err := loadIdentities(identityFiles)
 			if err != nil {
 				return err

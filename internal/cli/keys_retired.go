@@ -94,6 +94,6 @@ func newNodeKeyPruneCommand() *cobra.Command {
 	flags.addFlags(command)
 	addJSONFlag(command, &isJSON)
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false,
-		"also destroy the keys of removed groups, and of groups that retired 5 or more members at once")
+		"also destroy the keys of removed groups, and of groups that have since lost 5 or more disks at once or returned to snapshots")
 	return command
 }

@@ -61,6 +61,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.IsDeleted, "deleted", false,
 		"instead list every deleted path below PREFIX that still has a version to restore")
 	command.Flags().StringVar(&options.After, "after", "", "start after this line of an earlier listing")
+	acceptEmptyValue(command, "after")
 	command.Flags().IntVar(&limit, "limit", 0, "largest number of lines; 0 means all")
 	command.Flags().BoolVar(&isJSON, "json", false, `print each entry as {"path": ...} on its own line`)
 	return command

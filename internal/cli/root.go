@@ -41,7 +41,7 @@ func Run(arguments []string) int {
 	root.SetOut(&cancelableWriter{ctx: ctx, output: os.Stdout})
 	root.SetErr(&cancelableWriter{ctx: ctx, output: os.Stderr})
 	// Nearly every command holds a secret or a private key.
-	err := hardening.DisableCoreDumps()
+	err := errors.Join(hardening.DisableCoreDumps(), rejectEmptyFlags(root, arguments))
 	command := root
 	if err == nil {
 		var executed *cobra.Command

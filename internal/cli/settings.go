@@ -142,6 +142,7 @@ func newSettingsSetCommand() *cobra.Command {
 	set.DurationVar(&retention, "retention", 0, "with --mount, the time for which a replaced version is kept; 0 is 7 days")
 	set.StringArrayVar(&labels, "custom-metadata", nil,
 		`KEY=VALUE, which is not secret; repeatable; replaces all entries, and "" removes them`)
+	acceptEmptyValue(command, "custom-metadata")
 	command.MarkFlagsOneRequired("max-versions", "cas-required", "retention", "custom-metadata")
 	command.MarkFlagsMutuallyExclusive("mount", "custom-metadata")
 	return command

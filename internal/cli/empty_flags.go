@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// emptyValueAnnotation marks a flag for which the empty string has a documented meaning.
+const emptyValueAnnotation = "sharevault_accepts_empty_value"
+
+// acceptEmptyValue exempts the flags of command in names from [rejectEmptyFlags].
+func acceptEmptyValue(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.Flags().SetAnnotation(name, emptyValueAnnotation, []string{"true"}))
+	}
+}
+
+// rejectEmptyFlags returns an error for each flag in arguments whose value is empty, as that of an unset shell
+// variable is. It sets no flag, and leaves all other errors to the execution of root.
+//
+// Invariant: a command that finds a flag's variable empty may conclude that the flag is absent. The check reads
+// the arguments, because a list drops an empty value without a trace.
+func rejectEmptyFlags(root *cobra.Command, arguments []string) (emptyErr error) {
+	command, flagArguments, err := root.Find(arguments)
+	if err != nil {
+		return nil //nolint:nilerr // The execution reports an unknown command, or adds a hidden one.
+	}
+	flags := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.AddFlagSet(command.LocalFlags())
+	flags.AddFlagSet(command.InheritedFlags())
+	if flags.Lookup("help") == nil { // The execution adds this flag.
+		flags.BoolP("help", "h", false, "")
+	}
+	_ = flags.ParseAll(flagArguments, func(flag *pflag.Flag, value string) error {
+		if value == "" && flag.Annotations[emptyValueAnnotation] == nil {
+			emptyErr = errors.Join(emptyErr, fmt.Errorf("--%s is empty; give it a value, or omit it", flag.Name))
+		}
+		return nil
+	})
+	return emptyErr
+}
