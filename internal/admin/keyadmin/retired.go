@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
@@ -19,13 +18,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/redundancy/retirement"
-)
-
-// A group that retires massRetirementCount members within massRetirementInterval may have lost records,
-// so that the cluster no longer knows a write which only their disks can recover.
-const (
-	massRetirementCount    = 5
-	massRetirementInterval = 24 * time.Hour
 )
 
 const lostRecordsAdvice = "so the disk may hold a write whose records the cluster has lost; " +
@@ -51,8 +43,8 @@ type RetiredKeyOptions struct {
 	Call      retirement.CallFunc
 	// IsUnattended also keeps the keys of recent retirements, whose writes are rarely all refreshed.
 	IsUnattended bool
-	// AcceptsDataLoss also destroys the keys of removed groups and of mass retirements, whose disks may be
-	// the last to hold a write of which the cluster has lost the records.
+	// AcceptsDataLoss also destroys the keys of groups that are removed, rolled back or have lost many disks. Their
+	// disks may be the last to hold a write of which the cluster has lost the records.
 	AcceptsDataLoss bool
 }
 
@@ -73,7 +65,10 @@ func DestroyRetiredKeys(ctx context.Context, options RetiredKeyOptions) (keys []
 		return nil, fmt.Errorf("%s belongs to another cluster than the configuration", options.Directory)
 	}
 	var survey retirement.Survey
-	check := keyCheck{options, survey.FetchTable(ctx, options.Call, clusterMap)}
+	check := keyCheck{RetiredKeyOptions: options, table: survey.FetchTable(ctx, options.Call, clusterMap)}
+	if check.history, err = updateLossHistory(options.Directory, check.table); err != nil {
+		return nil, err
+	}
 	var candidates []placement.NodeID
 	for _, entry := range entries {
 		key := RetiredKey{File: filepath.Join(directory, entry.Name())}
@@ -109,7 +104,8 @@ func DestroyRetiredKeys(ctx context.Context, options RetiredKeyOptions) (keys []
 // keyCheck decides whether the table accounts for the disk of a retired key.
 type keyCheck struct {
 	RetiredKeyOptions
-	table retirement.Table
+	table   retirement.Table
+	history *lossHistory
 }
 
 // findObstacle returns the node of entry, or the reason to keep it whatever writes remain.
@@ -128,12 +124,15 @@ func (k keyCheck) findObstacle(entry fs.DirEntry) (node placement.NodeID, reason
 		return node, "the cluster map has no node " + match[1]
 	}
 	node = nodes[index]
-	group := k.table.GetGroup(node.Group)
-	state := &group[node.Member]
+	state, losses := &k.table.GetGroup(node.Group)[node.Member], &k.history.Groups[node.Group]
 	number, _ := strconv.Atoi(match[3]) // The pattern admits only digits.
 	// A bundle's key may be that of a running node, unless the node's disk is newer than the file.
 	hasSuccessor := match[2] == "incarnation" && int(state.Incarnation) > number ||
 		match[2] == "bundle" && int64(state.DiskCreatedAt) > info.ModTime().UnixMicro()
+	retiredAt := min(register.Timestamp(info.ModTime().UnixMicro()), state.RetiredAt)
+	if match[2] == "incarnation" {
+		retiredAt = losses.getEarliestEnd(node.Member, placement.Incarnation(number))
+	}
 	switch {
 	case k.Map.IsRemoved(node.Group) && !k.AcceptsDataLoss:
 		return node, fmt.Sprintf("group %d is removed, %s", node.Group, lostRecordsAdvice)
@@ -141,24 +140,15 @@ func (k keyCheck) findObstacle(entry fs.DirEntry) (node placement.NodeID, reason
 		return node, ""
 	case !hasSuccessor:
 		return node, fmt.Sprintf("group %d reports no later machine for node %v", node.Group, node)
-	case k.IsUnattended && !state.IsExpired:
+	case k.IsUnattended && state.ExpiredAt != state.RetiredAt:
 		return node, fmt.Sprintf("node %v has retired a disk in the last %v", node, retirement.MaxRetirementAge)
-	case !k.AcceptsDataLoss && countRetirementsNear(group, state.RetiredAt) >= massRetirementCount:
-		return node, fmt.Sprintf("group %d retired %d or more members at that time, %s",
-			node.Group, massRetirementCount, lostRecordsAdvice)
+	case !k.AcceptsDataLoss && losses.hasMassRetirementSince(retiredAt):
+		return node, fmt.Sprintf("%d or more members of group %d may have lost their disks within a day, at that time or since, %s",
+			massRetirementCount, node.Group, lostRecordsAdvice)
+	case !k.AcceptsDataLoss && losses.RolledBackAt != 0 && losses.RolledBackAt >= retiredAt:
+		return node, fmt.Sprintf("group %d may have returned to snapshots since, %s", node.Group, lostRecordsAdvice)
 	}
 	return node, ""
-}
-
-func countRetirementsNear(group *retirement.GroupState, instant register.Timestamp) (count int) {
-	for _, state := range group {
-		// The time of a first incarnation is the creation of its disk.
-		distance := max(state.RetiredAt, instant) - min(state.RetiredAt, instant)
-		if state.Incarnation > 1 && distance <= register.Timestamp(massRetirementInterval.Microseconds()) {
-			count++
-		}
-	}
-	return count
 }
 
 // destroyFile succeeds if another process has removed file. A copy-on-write file system or an SSD may

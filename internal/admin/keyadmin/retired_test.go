@@ -21,9 +21,12 @@ import (
 	"github.com/wayward-custody/sharevault/internal/redundancy/retirement"
 )
 
+const day = 24 * time.Hour
+
 // retiredKeyCase describes a cluster in which member 0 of group 0 was replaced 8 days ago.
 type retiredKeyCase struct {
 	RetiredKeyOptions
+	t        *testing.T
 	fileName string
 	members  retirement.GroupState
 	holders  placement.MemberSet
@@ -35,7 +38,7 @@ func getTimeBefore(age time.Duration) register.Timestamp {
 }
 
 func newRetiredKeyCase(t *testing.T) *retiredKeyCase {
-	c := &retiredKeyCase{fileName: "node-0-0-0.incarnation-1.nodekey"}
+	c := &retiredKeyCase{t: t, fileName: "node-0-0-0.incarnation-1.nodekey"}
 	sites, groups := make([]placement.Site, placement.StripeCount), make([]placement.Group, placement.StripeCount)
 	for site := range sites {
 		sites[site], groups[site].Site = placement.Site{Name: fmt.Sprint(site), Region: fmt.Sprint(site)}, site
@@ -52,6 +55,24 @@ func newRetiredKeyCase(t *testing.T) *retiredKeyCase {
 	retiredAt := getTimeBefore(8 * 24 * time.Hour)
 	c.members[0] = retirement.MemberState{Incarnation: 2, RetiredAt: retiredAt, DiskCreatedAt: retiredAt}
 	return c
+}
+
+func (c *retiredKeyCase) replaceMember(member int, incarnation placement.Incarnation, age time.Duration) {
+	instant := getTimeBefore(age)
+	c.members[member] = retirement.MemberState{Incarnation: incarnation, RetiredAt: instant, DiskCreatedAt: instant}
+}
+
+// replaceOthers gives massRetirementCount members other than 0 new disks, one after another from firstAge on.
+func (c *retiredKeyCase) replaceOthers(incarnation placement.Incarnation, firstAge, interval time.Duration) {
+	for index := range massRetirementCount {
+		c.replaceMember(1+index, incarnation, firstAge-time.Duration(index)*interval)
+	}
+}
+
+// surveyMembers records the present members, as each `node wait` does.
+func (c *retiredKeyCase) surveyMembers() {
+	_, err := updateLossHistory(c.Directory, retirement.Table{c.members})
+	require.NoError(c.t, err)
 }
 
 func (c *retiredKeyCase) callNode(
@@ -94,7 +115,7 @@ func TestDestroyRetiredKeys(t *testing.T) {
 		{"bundle key of an earlier disk", func(c *retiredKeyCase) {
 			c.fileName, c.members[0].DiskCreatedAt = "node-0-0-0.bundle-1.nodekey", getTimeBefore(-time.Hour)
 		}, ""},
-		{"recent", func(c *retiredKeyCase) { c.members[0].RetiredAt = getTimeBefore(time.Hour) }, ""},
+		{"recent", func(c *retiredKeyCase) { c.replaceMember(0, 2, time.Hour) }, ""},
 		{"mass retirement", retireMembers, "--accept-data-loss"},
 		{"accepted mass retirement", func(c *retiredKeyCase) { c.AcceptsDataLoss = true; retireMembers(c) }, ""},
 		{"a write remains after an accepted mass retirement", func(c *retiredKeyCase) {
@@ -116,6 +137,37 @@ func TestDestroyRetiredKeys(t *testing.T) {
 			func(c *retiredKeyCase) { c.IsUnattended = true; retireMembers(c) },
 			"5 or more members",
 		},
+		{"mass retirement, and a later replacement", func(c *retiredKeyCase) {
+			retireMembers(c)
+			c.surveyMembers()
+			c.replaceMember(0, 3, 5*day)
+			c.replaceMember(1, 3, 3*day)
+		}, "5 or more members"},
+		{"mass retirement, and a later replacement before the first survey", func(c *retiredKeyCase) {
+			retireMembers(c)
+			c.replaceMember(1, 3, 3*day)
+		}, "5 or more members"},
+		{"mass retirement after that of the key", func(c *retiredKeyCase) { c.replaceOthers(2, 3*day, 0) }, "5 or more members"},
+		{"mass retirement before that of the key", func(c *retiredKeyCase) { c.replaceOthers(2, 10*day, 0) }, ""},
+		{"wiped disks after the retirement", func(c *retiredKeyCase) {
+			c.replaceOthers(1, 20*day, 0)
+			c.surveyMembers()
+			c.replaceOthers(1, 3*day, 0)
+		}, "5 or more members"},
+		{"replacements on different days", func(c *retiredKeyCase) {
+			c.replaceOthers(2, 30*day, day)
+			c.surveyMembers()
+			c.replaceOthers(3, 7*day, day)
+		}, ""},
+		{"the group has noticed the replacement again", func(c *retiredKeyCase) {
+			c.members[0].RetiredAt = getTimeBefore(3 * day)
+		}, "snapshots"},
+		{"rollback, and a later replacement", func(c *retiredKeyCase) {
+			c.members[0].RetiredAt = getTimeBefore(3 * day)
+			c.surveyMembers()
+			c.replaceMember(0, 3, day)
+		}, "snapshots"},
+		{"accepted rollback", func(c *retiredKeyCase) { c.AcceptsDataLoss, c.members[0].RetiredAt = true, getTimeBefore(day) }, ""},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

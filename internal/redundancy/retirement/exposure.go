@@ -95,7 +95,7 @@ func (s *stripeCounter) addMember(group placement.GroupID, member placement.Memb
 	if s.slots |= slots; slots == 0 {
 		s.unknownCount++
 	}
-	if s.hasExpired = s.hasExpired || state.IsExpired; s.onHolder != nil {
+	if s.hasExpired = s.hasExpired || state.ExpiredAt > s.dealtAt; s.onHolder != nil {
 		s.onHolder(placement.NodeID{Group: group, Member: member})
 	}
 }

@@ -69,7 +69,9 @@ func TestComputeExposure(t *testing.T) {
 			exposure{},
 		},
 		{"destroyed secret", func(w *testWrite) { w.retirePositions(1, 0, 1, 2); w.value.DeletedAt = 101 }, exposure{}},
-		{"expired home", func(w *testWrite) { w.retireMember(w.group, 0, 101).IsExpired = true }, exposure{1, true}},
+		{"expired home", func(w *testWrite) { w.retireMember(w.group, 0, 101).ExpiredAt = 101 }, exposure{1, true}},
+		{"expired home with a retired successor", func(w *testWrite) { w.retireMember(w.group, 0, 200).ExpiredAt = 101 }, exposure{1, true}},
+		{"expiry before the deal", func(w *testWrite) { w.retireMember(w.group, 0, 200).ExpiredAt = 99 }, exposure{1, false}},
 		{"unused spares", func(w *testWrite) { w.retirePositions(0, 7, 8, 9) }, exposure{}},
 		{"writer's spare", func(w *testWrite) {
 			w.value.Locations[2].PrimarySpares[1] = 1 << 3

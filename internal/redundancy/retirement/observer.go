@@ -34,8 +34,8 @@ const (
 // neverRetired is a [MemberState.RetiredAt] that precedes every write. Zero means unknown.
 const neverRetired register.Timestamp = 1
 
-// observationsID names the record of [refresh.DiskTable] that holds a [GroupState].
-var observationsID = store.ID{1}
+// These name the records of [refresh.DiskTable] that hold a [savedGroupState] and a [groupHistory].
+var observationsID, historyID = store.ID{1}, store.ID{2}
 
 // ObserverOptions are the dependencies of an [Observer].
 type ObserverOptions struct {
@@ -59,14 +59,16 @@ type ObserverOptions struct {
 // is an upper bound, also after it has lost its record. It is safe for concurrent use.
 type Observer struct {
 	ObserverOptions
-	// saved and askedEpochs belong to [Observer.Run].
-	saved GroupState
+	// saved, savedHistory and askedEpochs belong to [Observer.Run].
+	saved        savedGroupState
+	savedHistory groupHistory
 	// askedEpochs holds the last epoch in which each member has named its disk.
 	askedEpochs [placement.GroupSize]placement.Epoch
 
 	mutex sync.Mutex
 	// members omits the present absences.
 	members    GroupState
+	history    groupHistory
 	observedAt time.Time
 	// absentSince is zero for a member of the epoch.
 	absentSince, drainedAt [placement.GroupSize]time.Time
@@ -76,9 +78,13 @@ type Observer struct {
 func NewObserver(options ObserverOptions) *Observer {
 	o := &Observer{ObserverOptions: options}
 	if data, err := o.Storage.Get(refresh.DiskTable, observationsID); err != nil || codec.Decode(data, &o.saved) != nil {
-		o.saved = GroupState{} // The creation times of the disks replace the record.
+		o.saved = savedGroupState{} // The creation times of the disks replace the record.
 	}
-	o.members = o.saved
+	if data, err := o.Storage.Get(refresh.DiskTable, historyID); err != nil || codec.Decode(data, &o.savedHistory) != nil {
+		o.savedHistory = groupHistory{} // The other members have the history.
+	}
+	o.members, o.history = GroupState(o.saved), o.savedHistory
+	o.recordRetirements()
 	return o
 }
 
@@ -89,7 +95,11 @@ func (o *Observer) Run(ctx context.Context) {
 		if view == nil {
 			continue
 		}
-		members := o.recordEpoch(view, o.fetchDiskTimes(ctx, view))
+		members := savedGroupState(o.recordEpoch(view, o.fetchDiskTimes(ctx, view)))
+		// Only this goroutine changes o.history.
+		if o.history != o.savedHistory && o.Storage.Put(refresh.DiskTable, historyID, codec.Encode(&o.history)) == nil {
+			o.savedHistory = o.history
+		}
 		if members != o.saved && o.Storage.Put(refresh.DiskTable, observationsID, codec.Encode(&members)) == nil {
 			o.saved = members
 		}
@@ -136,7 +146,14 @@ func (o *Observer) recordEpoch(view *repair.View, diskTimes refresh.GroupDiskTim
 		}
 		state.RetiredAt = min(state.RetiredAt, convertTime(now))
 	}
+	o.recordRetirements()
 	return o.members
+}
+
+func (o *Observer) recordRetirements() {
+	for member := range o.members {
+		o.history[member].addRetirement(o.members[member].RetiredAt, getExpiryLimit())
+	}
 }
 
 // isReceivingFirstRanges reports whether group has key ranges, all of which are still moving to it. A map
@@ -188,6 +205,7 @@ func (o *Observer) GetReport() *Report {
 	report.IsRepairing = !repairs.IsScanComplete || repairs.ItemCount-repairs.UnplacedCount >= minRepairItemCount
 	report.Members[o.Self.Member].DiskCreatedAt = o.DiskCreatedAt
 	for member, absentSince := range o.absentSince {
+		report.Members[member].ExpiredAt = o.history[member].getLatestBefore(getExpiryLimit())
 		delay := deathDelay
 		if absentSince.Sub(o.drainedAt[member]) <= drainNoticeAge {
 			delay = drainedDeathDelay
@@ -198,6 +216,9 @@ func (o *Observer) GetReport() *Report {
 	}
 	return report
 }
+
+// getExpiryLimit returns the time before which a retirement is older than [MaxRetirementAge].
+func getExpiryLimit() register.Timestamp { return convertTime(time.Now().Add(-MaxRetirementAge)) }
 
 func convertTime(instant time.Time) register.Timestamp {
 	return register.Timestamp(instant.UnixMicro())

@@ -32,13 +32,16 @@ type observedGroup struct {
 	view          *repair.View
 	epochNumber   uint64
 	diskCreatedAt register.Timestamp
-	record        []byte
+	records       map[store.ID][]byte
 }
 
-func (g *observedGroup) Get(store.Table, store.ID) ([]byte, error) { return g.record, nil }
+func (g *observedGroup) Get(_ store.Table, id store.ID) ([]byte, error) { return g.records[id], nil }
 
-func (g *observedGroup) Put(_ store.Table, _ store.ID, value []byte) error {
-	g.record = value
+func (g *observedGroup) Put(_ store.Table, id store.ID, value []byte) error {
+	if g.records == nil {
+		g.records = map[store.ID][]byte{}
+	}
+	g.records[id] = value
 	return nil
 }
 
@@ -102,6 +105,25 @@ func TestObserver(t *testing.T) {
 	const firstDisk = 1000
 	firstDiskTime := time.UnixMicro(firstDisk)
 	testCases := map[string]func(g *observedGroup){
+		"a second replacement leaves the age of the first": func(g *observedGroup) {
+			firstReplacedAt := g.installEpoch(2, firstDisk+1, time.Second)
+			skipTime := func(duration time.Duration) {
+				g.stopObserver()
+				time.Sleep(duration)
+				g.restartObserver()
+			}
+			getExpiredTime := func() time.Time {
+				return time.UnixMicro(int64(g.observer.GetReport().Members[observedMember].ExpiredAt))
+			}
+			skipTime(MaxRetirementAge - time.Hour)
+			secondReplacedAt := g.installEpoch(3, firstDisk+2, time.Second)
+			require.Equal(g.t, firstDiskTime, getExpiredTime())
+			skipTime(2 * time.Hour)
+			g.installEpoch(4, firstDisk+3, time.Second)
+			require.WithinDuration(g.t, firstReplacedAt, getExpiredTime(), observationInterval)
+			skipTime(MaxRetirementAge - time.Hour)
+			require.WithinDuration(g.t, secondReplacedAt, getExpiredTime(), observationInterval)
+		},
 		"an absence counts from its start, and only until the return": func(g *observedGroup) {
 			leftAt := g.installEpoch(0, 0, deathDelay-time.Second)
 			g.verifyState(firstDiskTime, false)
@@ -154,7 +176,7 @@ func TestObserver(t *testing.T) {
 		"an empty disk": func(g *observedGroup) { g.verifyState(g.installEpoch(1, firstDisk+1, time.Second), false) },
 		"an observer without its record takes the time of the disk": func(g *observedGroup) {
 			g.stopObserver()
-			g.record = nil
+			g.records = nil
 			g.restartObserver()
 			g.verifyState(g.installEpoch(2, convertTime(time.Now()), time.Second), false)
 		},
@@ -187,4 +209,20 @@ func TestUnseenPredecessorIsRetiredAtTheStartOfItsAbsence(t *testing.T) {
 	require.EqualValues(t, absentSince, replaced.RetiredAt)
 	first.recordMachine(1, diskCreatedAt, absentSince)
 	require.EqualValues(t, diskCreatedAt, first.RetiredAt)
+}
+
+func TestTwoObserversDateAnExpiredRetirement(t *testing.T) {
+	expiredAt, retiredAt := getExpiryLimit()-1, convertTime(time.Now())
+	clusterMap := &placement.Map{Groups: make([]placement.Group, 1)}
+	for witnessCount, expected := range []register.Timestamp{0, 0, expiredAt} {
+		call := func(_ context.Context, node placement.NodeID, _ protocol.Request, reply codec.Message) error {
+			report := &Report{IsCurrent: true}
+			if report.Members[observedMember].RetiredAt = retiredAt; int(node.Member) < witnessCount {
+				report.Members[observedMember].ExpiredAt = expiredAt
+			}
+			return codec.Decode(codec.Encode(report), reply)
+		}
+		table := new(Survey).FetchTable(t.Context(), call, clusterMap)
+		require.Equal(t, expected, table[0][observedMember].ExpiredAt, "%d witnesses", witnessCount)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -47,7 +46,7 @@ func (g *groupSurvey) getReporters() (members placement.MemberSet) {
 	return members
 }
 
-// combineReports takes the median of each field, which one liar cannot move past an honest value. Without
+// combineReports takes medians, which one liar cannot move past an honest value. Without
 // a majority of an active epoch, the state is unknown.
 func (g *groupSurvey) combineReports() (combined GroupState) {
 	if g.getReporters().Count() <= placement.MinActiveMemberCount/2 {
@@ -67,6 +66,9 @@ func (g *groupSurvey) combineReports() (combined GroupState) {
 			RetiredAt:     computeMedian(states, func(s MemberState) register.Timestamp { return s.RetiredAt }),
 			IsDead:        2*deadCount >= len(states),
 		}
+		// Replaced observers lack the history, so two witnesses suffice. A high value only hastens a refresh.
+		slices.SortFunc(states, func(a, b MemberState) int { return cmp.Compare(b.ExpiredAt, a.ExpiredAt) })
+		combined[member].ExpiredAt = states[register.WitnessCount-1].ExpiredAt
 	}
 	return combined
 }
@@ -107,11 +109,15 @@ func (s *Survey) FetchTable(ctx context.Context, call CallFunc, clusterMap *plac
 			table[group] = s.groups[group].combineReports()
 		}
 	})
-	expiredBefore := convertTime(time.Now().Add(-MaxRetirementAge))
+	expiredBefore := getExpiryLimit()
 	for group := range table {
 		for member := range table[group] {
 			state := &table[group][member]
-			state.IsExpired = state.RetiredAt != 0 && state.RetiredAt < expiredBefore
+			if state.RetiredAt < expiredBefore {
+				state.ExpiredAt = state.RetiredAt
+			} else if state.ExpiredAt >= expiredBefore {
+				state.ExpiredAt = 0 // The clocks of its witnesses are ahead.
+			}
 		}
 	}
 	return table

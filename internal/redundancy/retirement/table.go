@@ -15,12 +15,12 @@ type MemberState struct {
 	Incarnation   placement.Incarnation
 	DiskCreatedAt register.Timestamp
 	// RetiredAt is an upper bound on the time at which a retired disk of the member stored its last item.
-	// Earlier disks need no time of their own: of a write, they held the same slot or none.
+	// Earlier disks add no holder: of a write, they held the same slot or none.
 	RetiredAt register.Timestamp
+	// ExpiredAt is the latest such time that is older than [MaxRetirementAge], or zero.
+	ExpiredAt register.Timestamp
 	// IsDead is true if the latest machine counts as retired because it is absent.
 	IsDead bool
-	// IsExpired is true if RetiredAt is older than [MaxRetirementAge]. Only a worker sets it.
-	IsExpired bool
 }
 
 // GroupState holds the state of each member. The zero value means that it is unknown.
@@ -28,12 +28,23 @@ type GroupState [placement.GroupSize]MemberState
 
 // Code implements [codec.Message].
 func (g *GroupState) Code(c *codec.Codec) {
+	(*savedGroupState)(g).Code(c)
+	for index := range g {
+		codec.Uint(c, &g[index].ExpiredAt)
+	}
+}
+
+// savedGroupState is the record of an [Observer], which derives each ExpiredAt from its [groupHistory].
+type savedGroupState GroupState
+
+// Code implements [codec.Message].
+func (g *savedGroupState) Code(c *codec.Codec) {
 	for index := range g {
 		member := &g[index]
 		codec.Uint(c, &member.Incarnation)
 		codec.Uint(c, &member.DiskCreatedAt)
 		codec.Uint(c, &member.RetiredAt)
-		c.Flags(&member.IsDead, &member.IsExpired)
+		c.Flags(&member.IsDead)
 	}
 }
 

@@ -69,7 +69,7 @@ func newRoundState(surveyed, previous Table) *roundState {
 		for index := range surveyed[group] {
 			// A refresh by this worker would leave such a holder counted, and be repeated endlessly.
 			if member := &surveyed[group][index]; member.RetiredAt > now {
-				member.RetiredAt = 0
+				member.RetiredAt = member.ExpiredAt
 			}
 		}
 	}
