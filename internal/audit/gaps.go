@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -44,7 +43,7 @@ type deficiency struct {
 }
 
 // getChainStart returns the time in the identifier of a chain, in Unix microseconds.
-func getChainStart(id msglog.ChainID) uint64 { return binary.BigEndian.Uint64(id[:]) / 1000 }
+func getChainStart(id msglog.ChainID) uint64 { return id.GetStartUnixMicroseconds() }
 
 // subtractMargin returns the earliest time, at its origin, of what a peer logged at instant.
 func (a *auditor) subtractMargin(instant uint64) uint64 { return instant - min(a.margin, instant) }

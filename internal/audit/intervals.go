@@ -104,14 +104,8 @@ func (a *auditor) findUnknownStart(lives []*chain, index int) uint64 {
 // lacks its end. If none does, the loss can be anywhere: a restored disk has valid links, because it names the end that
 // it had when it was copied.
 func (a *auditor) findLossStart(declared *statement, lives []*chain) uint64 {
-	if declared.since != 0 {
-		return declared.since
-	}
-	for _, dated := range a.statements[declared.subject] {
-		signedAt := declared.unixMicroseconds
-		if dated.since != 0 && dated.since <= signedAt && signedAt <= dated.unixMicroseconds {
-			return dated.since
-		}
+	if since := declared.findDeclaredStart(a.statements[declared.subject]); since != 0 {
+		return since
 	}
 	for index, life := range slices.Backward(lives) {
 		isBroken := life.Seal != msglog.SealClosed && life.EndedAt < declared.unixMicroseconds

@@ -49,6 +49,19 @@ func (s *statement) Code(c *codec.Codec) {
 	c.Bool(&s.isUnsearched)
 }
 
+// findDeclaredStart returns s.since, or that of one of the subject's statements whose period contains s, or zero.
+func (s *statement) findDeclaredStart(statements []*statement) uint64 {
+	if s.since != 0 {
+		return s.since
+	}
+	for _, dated := range statements {
+		if dated.since != 0 && dated.since <= s.unixMicroseconds && s.unixMicroseconds <= dated.unixMicroseconds {
+			return dated.since
+		}
+	}
+	return 0
+}
+
 // format1Statement encodes the fields that both formats have.
 type format1Statement statement
 

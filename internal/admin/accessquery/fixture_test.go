@@ -6,12 +6,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/audit/readlog"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -25,7 +27,8 @@ const (
 	testPath = "accounts/42"
 	// step exceeds matchMargin, and the age of a segment.
 	step               = time.Minute
-	checkpointInterval = 20 * time.Second
+	checkpointInterval = msglog.DefaultCheckpointInterval
+	segmentAge         = 40 * time.Second
 )
 
 // fixture has the message logs of two groups, which hold 8 shares of each secret.
@@ -33,10 +36,13 @@ type fixture struct {
 	t           *testing.T
 	directory   string
 	clusterMap  *placement.Map
+	authority   *identity.Authority
 	authorities *x509.CertPool
 	credentials map[placement.NodeID]*identity.Credentials
 	writers     map[placement.NodeID]*msglog.Writer
 	startedAt   time.Time
+	// flushDelay stalls the writers after their next flush, in nanoseconds.
+	flushDelay atomic.Int64
 }
 
 func runWithLogs(t *testing.T, test func(*testing.T, *fixture)) {
@@ -45,7 +51,7 @@ func runWithLogs(t *testing.T, test func(*testing.T, *fixture)) {
 		authority, err := identity.NewAuthority()
 		require.NoError(t, err)
 		f := &fixture{
-			t: t, directory: t.TempDir(), startedAt: time.Now(),
+			t: t, authority: authority, directory: t.TempDir(), startedAt: time.Now(),
 			clusterMap:  &placement.Map{Salt: make([]byte, placement.SaltSize), Groups: make([]placement.Group, 2)},
 			credentials: map[placement.NodeID]*identity.Credentials{}, writers: map[placement.NodeID]*msglog.Writer{},
 		}
@@ -68,8 +74,9 @@ func (f *fixture) getNodeDirectory(node placement.NodeID) string {
 func (f *fixture) startNode(node placement.NodeID) {
 	writer, err := msglog.Open(msglog.Options{
 		Directory: f.getNodeDirectory(node), Credentials: f.credentials[node], LinksPredecessor: true,
-		SegmentAge: 2 * checkpointInterval, CheckpointInterval: checkpointInterval,
-		Logger: slog.New(slog.DiscardHandler),
+		SegmentAge: segmentAge,
+		OnFlush:    func() { time.Sleep(time.Duration(f.flushDelay.Load())) },
+		Logger:     slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f.t, err)
 	f.writers[node] = writer
@@ -151,12 +158,40 @@ func (f *fixture) pruneSegments() {
 	}
 }
 
-// runQuery asks for the time from since to now.
-func (f *fixture) runQuery(since time.Time) *Report {
-	options := Options{
+// declareLosses signs a loss for each node. since may be zero.
+func (f *fixture) declareLosses(since time.Time) {
+	operator, err := f.authority.Issue(identity.Peer{Role: identity.RoleOperator, Name: "operator"})
+	require.NoError(f.t, err)
+	for node := range f.clusterMap.AllNodes() {
+		_, err := audit.Declare(audit.Declaration{
+			Subject: identity.Peer{Role: identity.RoleNode, Node: node}, IsLoss: true, Since: since,
+			Operator: operator, OutputDirectory: filepath.Join(f.directory, "statements"),
+		})
+		require.NoError(f.t, err)
+	}
+}
+
+// runAuditRound saves a collector's state for the present map, without any log.
+func (f *fixture) runAuditRound() {
+	state, err := audit.OpenContinuous(filepath.Join(f.directory, msglog.AuditStateDirectoryName))
+	require.NoError(f.t, err)
+	_, err = state.RunRound(f.t.Context(), audit.Options{
+		Map: f.clusterMap, Authorities: f.authorities, LogDirectories: []string{f.t.TempDir()},
+	})
+	require.NoError(f.t, err)
+	require.NoError(f.t, state.Close())
+}
+
+func (f *fixture) getOptions(since time.Time) Options {
+	return Options{
 		Path: testPath, Since: since, Until: time.Now(), Map: f.clusterMap, Authorities: f.authorities,
 		Directories: []string{f.directory},
 	}
+}
+
+// runQuery asks for the time from since to now.
+func (f *fixture) runQuery(since time.Time) *Report {
+	options := f.getOptions(since)
 	time.Sleep(checkpointInterval + time.Second)
 	synctest.Wait()
 	report, err := RunQuery(f.t.Context(), options)

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/audit/readlog"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -40,6 +42,9 @@ type nodeEvidence struct {
 	owners map[string]identity.Peer
 	// failures holds an error for each file that was not read to its end.
 	failures []error
+
+	history             audit.NodeHistory
+	isHistoryIncomplete bool
 }
 
 // readNodeEvidence lists the read logs after it has read the segments, because a collector deletes a segment only
@@ -49,9 +54,10 @@ func readNodeEvidence(ctx context.Context, options *Options) (*nodeEvidence, err
 		options: options, key: options.Map.HashPath(options.Path),
 		spans: map[placement.NodeID][]span{}, owners: map[string]identity.Peer{},
 	}
+	var files []string
+	var err error
 	for _, readFile := range []func(string) error{e.readSegment, e.readExtracts} {
-		files, err := msglog.ListFiles(options.Directories...)
-		if err != nil {
+		if files, err = msglog.ListFiles(options.Directories...); err != nil {
 			return nil, err
 		}
 		var tasks errgroup.Group
@@ -71,6 +77,14 @@ func readNodeEvidence(ctx context.Context, options *Options) (*nodeEvidence, err
 		}
 		if err := tasks.Wait(); err != nil {
 			return nil, err
+		}
+	}
+	if e.history, err = audit.ReadNodeHistory(files, options.Authorities); err != nil {
+		e.failures, e.isHistoryIncomplete = slices.Insert(e.failures, 0, err), true
+	}
+	for group := range placement.GroupID(len(options.Map.Groups)) {
+		if _, isDated := e.history.RemovalTimes[group]; !isDated && options.Map.IsRemoved(group) {
+			e.failures = append(e.failures, fmt.Errorf("no collector's audit state dates the removal of group %d", group))
 		}
 	}
 	return e, nil

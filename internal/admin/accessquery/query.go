@@ -21,8 +21,11 @@ const (
 	// matchMargin bounds the time between a node's record of a share and the record of the request that has caused
 	// it. It covers the longest request of a gateway, and some clock skew.
 	matchMargin = 45 * time.Second
-	// recordDelay bounds the time by which the time of a [readlog.Read] is late.
+	// recordDelay bounds the time by which the time of a [readlog.Read] is late while the node's disk is prompt.
 	recordDelay = 2 * time.Second
+	// maxRecordDelay bounds that time for each read in a covered interval. The read may have awaited its segment
+	// and its block, and its time is rounded up.
+	maxRecordDelay = recordDelay + readlog.MaxBlockInterval + time.Second
 	// maxShareLag bounds the time by which the record of a share follows that of the outcome of its request. It adds
 	// the clock skew that the audit permits.
 	maxShareLag = recordDelay + 5*time.Second
@@ -125,7 +128,7 @@ func RunQuery(ctx context.Context, options Options) (*Report, error) {
 }
 
 func (r *Report) includesRead(read *nodeRead) bool {
-	return !read.Time.Before(r.Since) && !read.Time.After(r.Until.Add(recordDelay))
+	return !read.Time.Before(r.Since) && !read.Time.After(r.Until.Add(maxRecordDelay))
 }
 
 func (r *Report) addRecipients(reads []nodeRead) {

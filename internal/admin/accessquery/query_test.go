@@ -1,7 +1,11 @@
 package accessquery
 
 import (
+	"bytes"
+	"compress/gzip"
 	"crypto/x509"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -162,7 +166,7 @@ func TestOnlyAClosedAndLinkedLifeCoversTheTimeUntilTheNext(t *testing.T) {
 	} {
 		spans := []span{second, first}
 		testCase.changeSpans(&spans[1], &spans[0])
-		require.Equal(t, testCase.expected, listUncovered(spans, interval{0, 40}), name)
+		require.Equal(t, testCase.expected, listUncovered(spans, nil, interval{0, 40}), name)
 	}
 }
 
@@ -186,5 +190,90 @@ func TestCopyOfAnAccessLogThatPrecedesAReadIsAGap(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.sendShares("gateway-0", testPath)
 		f.requireGap(f.startedAt, "gateway-0 has received shares without a record")
+	})
+}
+
+func TestDeclaredLossRevokesTheLinkOfARestart(t *testing.T) {
+	runWithLogs(t, func(t *testing.T, f *fixture) {
+		restartNodes := func() (stoppedAt time.Time) {
+			time.Sleep(step)
+			f.stopNodes()
+			stoppedAt = time.Now()
+			time.Sleep(step)
+			for node := range f.clusterMap.AllNodes() {
+				f.startNode(node)
+			}
+			time.Sleep(step)
+			return stoppedAt
+		}
+		restartNodes()
+		copiedAt := restartNodes()
+		require.Empty(t, f.runQuery(f.startedAt).Gaps)
+		f.declareLosses(time.Time{})
+		require.Len(t, f.runQuery(f.startedAt).Gaps, 2, "without a time, each restart may be a restore")
+		f.declareLosses(copiedAt)
+		gaps := f.runQuery(f.startedAt).Gaps
+		require.Len(t, gaps, 1)
+		require.Contains(t, gaps[0], "from "+formatTime(copiedAt)+" to "+formatTime(copiedAt.Add(step)))
+		require.Empty(t, f.runQuery(copiedAt.Add(step)).Gaps)
+	})
+}
+
+func TestRemovedGroupsNeedLogsUntilTheirRemoval(t *testing.T) {
+	runWithLogs(t, func(t *testing.T, f *fixture) {
+		time.Sleep(step)
+		f.stopNodes()
+		stoppedAt := time.Now()
+		time.Sleep(step)
+		for group := range f.clusterMap.Groups {
+			f.clusterMap.Groups[group].State = placement.GroupRemoved
+		}
+		f.requireGap(stoppedAt, "no collector's audit state dates the removal of group 1")
+		f.runAuditRound()
+		removedAt := time.Now()
+		time.Sleep(step)
+		f.requireGap(stoppedAt, "to "+formatTime(removedAt)+", nodes that can hold 8 shares have no complete log")
+		require.Empty(t, f.runQuery(removedAt).Gaps)
+	})
+}
+
+func TestOutdatedMapIsAGap(t *testing.T) {
+	runWithLogs(t, func(_ *testing.T, f *fixture) {
+		time.Sleep(step)
+		f.clusterMap.Groups = f.clusterMap.Groups[:1]
+		f.requireGap(f.startedAt, "pass the latest map")
+	})
+}
+
+func TestReadBehindAStalledDiskIsAGapInItsPeriod(t *testing.T) {
+	runWithLogs(t, func(t *testing.T, f *fixture) {
+		time.Sleep(step)
+		f.flushDelay.Store(int64(step))
+		time.Sleep(2 * time.Second)
+		f.flushDelay.Store(0)
+		stalledAt := time.Now()
+		f.sendShares("library", testPath)
+		time.Sleep(3 * step)
+		options := f.getOptions(stalledAt)
+		options.Until = stalledAt.Add(time.Second)
+		report, err := RunQuery(t.Context(), options)
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(report.Gaps), "have no complete log")
+		require.Equal(t, []string{"library 8"}, listReaders(f.runQuery(stalledAt)))
+		require.Empty(t, f.runQuery(stalledAt.Add(2*step)).Gaps)
+	})
+}
+
+func TestCompressedAccessLogOutranksAnEarlierCopy(t *testing.T) {
+	runWithLogs(t, func(t *testing.T, f *fixture) {
+		f.logRequest("billing", "success")
+		content, err := os.ReadFile(f.getAccessFile(1))
+		require.NoError(t, err)
+		var compressed bytes.Buffer
+		compressor := gzip.NewWriter(&compressed)
+		_, err = compressor.Write(content)
+		require.NoError(t, errors.Join(err, compressor.Close(),
+			os.WriteFile(f.getAccessFile(1)+".gz", compressed.Bytes(), 0o600), os.Truncate(f.getAccessFile(1), 0)))
+		require.Equal(t, []string{"billing success 1"}, listReaders(f.runQuery(f.startedAt)))
 	})
 }

@@ -20,6 +20,9 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
+// MaxBlockInterval bounds the time between two blocks of a node whose disk works, because an idle node signs its log.
+const MaxBlockInterval = msglog.DefaultCheckpointInterval + 2*time.Second
+
 // Reader names the certificate that has received a share. The helpers of a degraded read log no name.
 type Reader struct {
 	Role       identity.Role
@@ -58,7 +61,8 @@ type Span struct {
 	// Seal is [msglog.SealNone] for a segment that is open, has ended in a crash, or is damaged.
 	Seal                                       msglog.Seal
 	StartUnixMicroseconds, EndUnixMicroseconds uint64
-	// HasOmission is true if the node has dropped records.
+	// HasOmission is true if the node has dropped records, or if a read has waited for its block for an unknown
+	// time that can exceed [MaxBlockInterval].
 	HasOmission bool
 }
 
@@ -107,12 +111,19 @@ func ExtractSegment(segment msglog.Segment) (*Extract, error) {
 	var record msglog.Record
 	var entries []entry
 	readerIndexes := map[Reader]uint32{}
+	blockTime, isBlockLate := header.UnixMicroseconds, false
+	source.OnBlock = func(msglog.Position) {
+		previousTime := blockTime
+		blockTime = source.GetSummary().UnixMicroseconds
+		isBlockLate = blockTime > previousTime+uint64(MaxBlockInterval.Microseconds())
+	}
 	for err = source.ReadRecord(&record); err == nil; err = source.ReadRecord(&record) {
 		extract.HasOmission = extract.HasOmission || record.Kind == msglog.KindOmission
 		reader, isRead := getReader(&record)
 		if !isRead {
 			continue
 		}
+		extract.HasOmission = extract.HasOmission || isBlockLate
 		if _, isListed := readerIndexes[reader]; !isListed {
 			readerIndexes[reader], extract.readers = uint32(len(extract.readers)), append(extract.readers, reader)
 		}
@@ -156,7 +167,7 @@ func encodeEntries(entries []entry) (encoded []byte) {
 }
 
 // FindReads returns the reads of each key that starts with the same 4 bytes as key. The time of a read is that
-// of its block, rounded up, so it is at most about 2 s late.
+// of its block, rounded up. It is usually at most 2 s late; see [Span.HasOmission].
 func (e *Extract) FindReads(key placement.KeyID) (reads []Read, err error) {
 	targetPrefix, prefix := uint64(getKeyPrefix(key)), uint64(0)
 	for rest := e.entries; len(rest) > 0 && prefix <= targetPrefix; {

@@ -57,14 +57,21 @@ func decodeFile(file *os.File) (io.Reader, error) {
 	return file, nil
 }
 
+// openLongestCopy prefers the compressed file, which is always complete. The plain one may have been copied while it
+// was active. A compression creates the second name before it removes the first, possibly between two attempts.
+func (f File) openLongestCopy() (file *os.File, err error) {
+	for _, suffix := range []string{compressedSuffix, "", compressedSuffix} {
+		if file, err = os.Open(f.String() + suffix); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+	}
+	return file, err
+}
+
 // visitLines passes each line to visit until that returns false. It skips an incomplete last line, whose request
 // has had no response.
 func (f File) visitLines(visit func(line []byte) (bool, error)) error {
-	// A compression creates the second name before it removes the first.
-	file, err := os.Open(f.String())
-	if errors.Is(err, os.ErrNotExist) {
-		file, err = os.Open(f.String() + compressedSuffix)
-	}
+	file, err := f.openLongestCopy()
 	if err != nil {
 		return err
 	}

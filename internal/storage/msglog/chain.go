@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/binary"
 	"encoding/hex"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -18,6 +19,9 @@ const checkpointLabel = "sharevault message log checkpoint v1"
 type ChainID [16]byte
 
 func (id ChainID) String() string { return hex.EncodeToString(id[:]) }
+
+// GetStartUnixMicroseconds returns the time at which the process has opened the chain.
+func (id ChainID) GetStartUnixMicroseconds() uint64 { return binary.BigEndian.Uint64(id[:]) / 1000 }
 
 // Code implements [codec.Message].
 func (id *ChainID) Code(c *codec.Codec) { c.Array(id[:]) }

@@ -55,7 +55,7 @@ type Summary struct {
 	// covered that block or any later one.
 	IsTorn bool
 	// UnixMicroseconds is the time at which the last block was completed. Its records
-	// are at most about a second older.
+	// are at most about a second older, unless the disk has failed or the process has paused.
 	UnixMicroseconds uint64
 }
 
