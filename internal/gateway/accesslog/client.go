@@ -22,6 +22,9 @@ type Store interface {
 	GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error)
 	GetHistory(ctx context.Context, path string) (client.History, error)
 	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
+	ApplyAtRevision(
+		ctx context.Context, path string, action client.Action, versions []uint64, revision client.Revision,
+	) (client.Revision, error)
 	UpdateSettings(ctx context.Context, path string, change client.SettingsChange) error
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 	ScanPaths(ctx context.Context, options client.ScanOptions) (client.ScanPage, error)
