@@ -69,7 +69,8 @@ func newExportCommand() *cobra.Command {
 			"`sharevault import` restores it.\n\n" +
 			"FILE, or \"-\" for standard output, is a single file that appears only once it is complete.\n" +
 			"A name that ends in \"/\" is a directory: the same command resumes it, several hosts can write\n" +
-			"it with --shard, and --since continues it with an increment." + exitCodeHelp,
+			"it with --shard, and --since continues it with an increment. Exit code 3 means that the\n" +
+			"directory already holds the complete backup." + exitCodeHelp,
 		Example: "  sharevault backup-key backup.key > backup.pub\n" +
 			"  sharevault export backup.age --recipients-file backup.pub\n" +
 			"  sharevault export backups/0000/ --recipients-file backup.pub\n" +
@@ -144,7 +145,9 @@ func (r *exportRun) runExport(output string) (err error) {
 	default:
 		err = atomicfile.CreateFromStream(output, r.writeFile)
 	}
-	if err != nil {
+	if errors.Is(err, client.ErrConflict) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("no backup was completed: %w", err)
 	}
 	return r.reportResult(summaryOutput)
@@ -156,11 +159,33 @@ func (r *exportRun) writeFile(output io.Writer) (err error) {
 		OnProgress: func(count int) { r.progress.printSecretCount(count, 0, 0) },
 	}
 	r.summary.Exported, err = exporter.WriteBackup(r.command.Context(), output)
-	if r.summary.UnlistedKeyRanges = len(exporter.UnlistedRanges); r.summary.UnlistedKeyRanges > 0 {
-		fmt.Fprintln(r.command.ErrOrStderr(), "key ranges without a read quorum:", exporter.UnlistedRanges)
-	}
+	r.reportUnlistedRanges(exporter.UnlistedRanges)
 	return err
 }
+
+func (r *exportRun) reportUnlistedRanges(ranges []int) {
+	if r.summary.UnlistedKeyRanges = len(ranges); len(ranges) > 0 {
+		fmt.Fprintln(r.command.ErrOrStderr(), "key ranges without a read quorum:", ranges)
+	}
+}
+
+// finishCompleteBackup takes the last step of the run that has completed the backup, if that has ended before it.
+func (r *exportRun) finishCompleteBackup(result *migrate.ExportSummary, refusal error) error {
+	hasOmissions := result.EarlierUnreadableCount+len(result.UnlistedRanges) > 0
+	if r.metricsFile == "" || hasOmissions || migrate.HasReportedBackup(r.metricsFile, result.StartedTime) {
+		return completeBackupError{refusal}
+	}
+	r.summary.ResumedSegments, r.startedTime = result.ResumedSegmentCount, result.StartedTime
+	if err := r.writeMetricsFile(); err != nil {
+		return completeBackupError{errors.Join(refusal, err)}
+	}
+	return nil
+}
+
+// completeBackupError has the exit code of a conflict, by which a schedule knows that it can publish the directory.
+type completeBackupError struct{ error }
+
+func (completeBackupError) Unwrap() error { return client.ErrConflict }
 
 func (r *exportRun) writeDirectory(directory string) error {
 	exporter := migrate.DirectoryExporter{
@@ -172,6 +197,10 @@ func (r *exportRun) writeDirectory(directory string) error {
 	if client.IsTransient(err) {
 		return fmt.Errorf("repeat the command to continue: %w", err)
 	}
+	if errors.Is(err, migrate.ErrCompleteBackup) {
+		return r.finishCompleteBackup(&result, err)
+	}
+	r.reportUnlistedRanges(result.UnlistedRanges)
 	r.summary.Exported, r.summary.Deleted = result.Counts[migrate.OutcomeExported], result.Counts[migrate.OutcomeDeleted]
 	r.summary.ResumedSegments, r.startedTime = result.ResumedSegmentCount, result.StartedTime
 	if r.summary.Unreadable += result.EarlierUnreadableCount; result.EarlierUnreadableCount > 0 {
@@ -202,6 +231,10 @@ func (r *exportRun) reportResult(output io.Writer) error {
 	case r.metricsFile == "":
 		return nil
 	}
+	return r.writeMetricsFile()
+}
+
+func (r *exportRun) writeMetricsFile() error {
 	maxAge := defaultFullBackupAge
 	if r.previousDirectory != "" {
 		maxAge = defaultIncrementAge

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,8 +41,8 @@ func newImportCommand() *cobra.Command {
 		Long: "Store each record of a source, and read it back. A path that holds the same bytes is left\n" +
 			"unchanged, so repeating an import is safe. One that holds another secret, or was deleted,\n" +
 			"is reported and kept, unless --overwrite or --restore-deleted is given.\n\n" +
-			"Each DIRECTORY is a backup, or holds backups. The latest one is restored with its\n" +
-			"predecessors, without the secrets that any of them shows as destroyed.\n\n" +
+			"Each DIRECTORY is a backup, or holds backups. Their newest data is restored, without the\n" +
+			"secrets that a later backup or the cluster shows as destroyed.\n\n" +
 			"A JSON line or a CSV row has \"path\" and one of \"value\" (text), \"value_base64\" (bytes) and\n" +
 			"\"data\" (a KV object). A file or backup is checked completely before the first write; other\n" +
 			"plaintext from \"-\" or a pipe is checked as it is imported. --from-vault reads VAULT_ADDR,\n" +
@@ -69,15 +70,15 @@ func newImportCommand() *cobra.Command {
 		"import only this source path and the paths below it; repeatable")
 	set.BoolVar(&flags.shouldRestore, "restore-deleted", false, "bring back secrets that were deleted in the cluster")
 	set.BoolVar(&flags.shouldRestoreDestroyed, "restore-destroyed", false,
-		"bring back secrets of a backup directory that a later backup or the cluster shows as destroyed")
+		"bring back secrets of a backup that a later backup or the cluster shows as destroyed")
 	set.BoolVar(&flags.keepsVersions, "keep-versions", false,
 		"keep the numbers and creation times of the source's versions, and copy Vault's earlier versions")
 	set.BoolVar(&flags.mirrorsDeletions, "mirror-deletions", false,
-		"soft-delete the secrets that Vault lacks, or that a backup directory shows as deleted")
+		"soft-delete the secrets and versions that Vault lacks, or that a backup directory shows as deleted")
 	set.StringVar(&flags.asOf, "as-of", "",
-		"restore the latest backup directory that finished by this time: RFC 3339, or an age such as 2h")
+		"restore what the backup directories had saved by this time: RFC 3339, or an age such as 2h")
 	set.StringSliceVar(&flags.droppedMetadata, "drop-metadata", nil,
-		"Vault settings to import without: expiry, cas_required")
+		"what to import Vault's secrets without: "+strings.Join(migrate.ListMetadataNames(), ", "))
 	set.BoolVar(&flags.allowsPlaintext, "allow-plaintext", false, "permit an http:// VAULT_ADDR on another host")
 	set.BoolVar(&flags.isCheck, "check", false, "read and check the source, without using the cluster")
 	set.StringVar(&flags.vaultLocation, "from-vault", "", "KV version 2 mount to read, optionally with a directory")
@@ -115,10 +116,8 @@ func (f *importFlags) openSource(command *cobra.Command, arguments []string) (*i
 	switch {
 	case err != nil:
 		return nil, err
-	case slices.ContainsFunc(f.droppedMetadata, func(name string) bool {
-		return name != migrate.MetadataExpiry && name != migrate.MetadataCASRequired
-	}):
-		return nil, fmt.Errorf("--drop-metadata is %q, expected expiry, cas_required or both", f.droppedMetadata)
+	case slices.ContainsFunc(f.droppedMetadata, func(name string) bool { return !slices.Contains(migrate.ListMetadataNames(), name) }):
+		return nil, fmt.Errorf("--drop-metadata is %q, expected some of %s", f.droppedMetadata, strings.Join(migrate.ListMetadataNames(), ", "))
 	case !slices.Contains([]string{"", migrate.EncodingText, migrate.EncodingBase64, migrate.EncodingObject}, f.csv.ValueEncoding):
 		return nil, fmt.Errorf("--value-encoding is %q, expected text, base64 or json", f.csv.ValueEncoding)
 	case !slices.Contains([]string{"", migrate.KeepCRLF, migrate.ConvertCRLF}, f.csv.QuotedCRLF):
@@ -130,8 +129,8 @@ func (f *importFlags) openSource(command *cobra.Command, arguments []string) (*i
 			return nil, err
 		}
 		return f.openChainSource(command, arguments)
-	case command.Flags().Changed("as-of") || f.shouldRestoreDestroyed:
-		return nil, errors.New("--as-of and --restore-destroyed need backup directories")
+	case command.Flags().Changed("as-of"):
+		return nil, errors.New("--as-of needs backup directories")
 	case f.mirrorsDeletions && f.vaultLocation == "":
 		return nil, errors.New("--mirror-deletions needs backup directories or --from-vault")
 	case f.vaultLocation != "":
@@ -191,6 +190,10 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 		}
 		totalCount = recordCount
 	}
+	if source.chain != nil && len(source.chain.UncheckedSelection) > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: --select %q matches no path of the segments that are given\n",
+			[]string(source.chain.UncheckedSelection))
+	}
 	if f.isCheck {
 		return printReport(command.OutOrStdout(), f.isJSON, map[string]int{"valid": totalCount}, fmt.Sprintf("%d records are valid\n", totalCount))
 	}
@@ -247,12 +250,19 @@ func (f *importFlags) writeSecrets(
 	}
 	defer func() { err = errors.Join(err, vault.Close()) }()
 	defer f.startThrottle(vault)()
-	importer.Throttle, importer.IsSourceCluster = f.Throttle, source.clusterID == vault.getClusterID()
+	importer.Throttle, importer.IsSourceCluster = f.Throttle, source.chain != nil && source.chain.GetClusterID() == vault.getClusterID()
+	if f.keepsVersions && source.vault != nil {
+		policy, err := vault.vault.GetPolicy(command.Context(), 0)
+		if err != nil {
+			return fmt.Errorf("read the mount's max_versions: %w", err)
+		}
+		importer.MountVersionLimit = policy.GetVersionLimit(client.Settings{})
+	}
 	if f.mirrorsDeletions && source.vault != nil {
 		source.readRecords = source.vault.NewMirrorSource(vault, f.targetDirectory)
 	}
 	report := &importReport{
-		output: command.OutOrStdout(), isJSON: f.isJSON, isDryRun: f.isDryRun, omitsDeletions: source.hasAllDeletions,
+		output: command.OutOrStdout(), isJSON: f.isJSON, isDryRun: f.isDryRun, omitsDeletions: source.chain != nil,
 	}
 	if importer.OnResult = report.printResult; f.isDryRun {
 		importer.CheckDryRunWrite = func(path string, required access.Permission) error {
@@ -271,6 +281,9 @@ func (f *importFlags) writeSecrets(
 		return state.SetPosition(finished)
 	}
 	counts, err := importer.ImportSource(command.Context(), source.readRecords, start)
+	if outcomeCount := counts.GetValidCount() + counts.Invalid; err == nil && source.isValidatedFirst && outcomeCount != totalCount {
+		err = fmt.Errorf("the source had %d records at its check, and %d at its import", totalCount, outcomeCount)
+	}
 	if client.IsTransient(err) {
 		err = fmt.Errorf("the import is incomplete; repeat the command to continue: %w", err)
 	} else if err != nil {
@@ -289,7 +302,7 @@ func (f *importFlags) writeSecrets(
 func summarizeFailures(counts migrate.ImportCounts, isDryRun bool) error {
 	summary := fmt.Errorf("%d records were not imported", counts.GetFailedCount())
 	switch {
-	case counts.Invalid > 0:
+	case counts.Invalid > 0, counts.Incomplete > 0:
 		return summary
 	case counts.Denied > 0:
 		return fmt.Errorf("%w: %w", client.ErrPermissionDenied, summary)

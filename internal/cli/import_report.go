@@ -25,7 +25,7 @@ type importReport struct {
 // notableActions are named outside a dry run too. Conflicts go to standard error.
 var notableActions = []migrate.Action{
 	migrate.ActionRestore, migrate.ActionDeletedInSource, migrate.ActionDeletedOnlyInSource, migrate.ActionDestroyedLater,
-	migrate.ActionDelete,
+	migrate.ActionDelete, migrate.ActionDeleteVersions,
 }
 
 func (r *importReport) printResult(result migrate.Result) error {
@@ -33,13 +33,16 @@ func (r *importReport) printResult(result migrate.Result) error {
 		return nil
 	}
 	isPlanned := r.isDryRun && result.Action != migrate.ActionUnchanged
-	if !isPlanned && !slices.Contains(notableActions, result.Action) && len(result.DroppedMetadata) == 0 {
+	if !isPlanned && !slices.Contains(notableActions, result.Action) && len(result.DroppedMetadata)+len(result.DeletedVersions) == 0 {
 		return nil
 	}
 	if r.pathCount++; !r.isJSON {
 		line := fmt.Sprintf("%s %q", result.Action, result.Path)
 		if len(result.DroppedMetadata) > 0 {
 			line += " without " + strings.Join(result.DroppedMetadata, " and ")
+		}
+		if len(result.DeletedVersions) > 0 {
+			line += fmt.Sprintf(", deleting the earlier versions %v", result.DeletedVersions)
 		}
 		_, err := fmt.Fprintln(r.output, line)
 		return err
@@ -71,7 +74,8 @@ func (r *importReport) printSummary(counts migrate.ImportCounts, elapsedTime tim
 		{counts.Overwritten, "overwritten"}, {counts.Restored, "restored after deletion"},
 		{counts.Configured, "with new settings"}, {counts.Mirrored, "deleted"}, {counts.Unchanged, "unchanged"},
 		{counts.Resumed, "finished earlier"}, {counts.Deleted, "deleted in the source"},
-		{counts.Destroyed, "destroyed since the backup"},
+		{counts.Destroyed, "destroyed since the backup"}, {counts.VersionsDeleted, "with deleted versions"},
+		{counts.Superseded, "superseded"}, {counts.Incomplete, "without all versions"}, {counts.Unavailable, "unavailable"},
 		{counts.Conflicting, "conflicting"}, {counts.Unreadable, "unreadable in the cluster"},
 		{counts.Damaged, "unreadable in the source"}, {counts.Denied, "denied"}, {counts.Invalid, "invalid"},
 	} {

@@ -23,10 +23,8 @@ type importSource struct {
 	description string
 	// isValidatedFirst is true if all records are checked before the first write.
 	isValidatedFirst bool
-	// hasAllDeletions is true if the source has a record for every path that was ever deleted.
-	hasAllDeletions bool
-	// clusterID is empty unless the source is a chain.
-	clusterID string
+	// chain is nil unless the source is backup directories, which have a record for every path that was ever deleted.
+	chain *migrate.Chain
 	// files are closed after the import.
 	files []io.Closer
 	// vault is nil unless the source is a server.
@@ -58,13 +56,22 @@ func (f *importFlags) openChainSource(command *cobra.Command, directories []stri
 	if err != nil {
 		return nil, fmt.Errorf("%w; nothing was imported", err)
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "selected %s, link %d of its chain, taken from %s to %s\n",
-		chain.Restored.Directory, chain.CountLinks(), chain.Restored.StartedTime.Format(time.RFC3339Nano),
-		chain.Restored.FinishedTime.Format(time.RFC3339Nano))
+	backups := chain.ListSelectedBackups()
+	for _, backup := range backups {
+		part := ""
+		if len(backups) > 1 {
+			part = fmt.Sprintf("%d segments of ", backup.SegmentCount)
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "selected %s%s, link %d of its chain, taken from %s to %s\n", part, backup.Directory,
+			backup.LinkCount, backup.StartedTime.Format(time.RFC3339Nano), backup.FinishedTime.Format(time.RFC3339Nano))
+	}
+	for _, name := range chain.IgnoredFiles {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: %s belongs to no backup directory, and is not read; import it by its own name\n", name)
+	}
 	// Only a pass over the records finds a wrong --select, an ambiguous --prefix, or a path that --into makes invalid.
 	return &importSource{
-		readRecords: chain.ReadRecords, description: chain.GetDescription(), hasAllDeletions: true,
-		clusterID: chain.GetClusterID(), isValidatedFirst: len(f.selection) > 0 || f.targetDirectory != "",
+		readRecords: chain.ReadRecords, description: chain.GetDescription(), chain: chain,
+		isValidatedFirst: len(f.selection) > 0 || f.targetDirectory != "",
 	}, nil
 }
 

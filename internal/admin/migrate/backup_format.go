@@ -11,7 +11,9 @@ import (
 // of the paths, and a trailer. The trailer marks the end of a backup that was decrypted beforehand.
 const (
 	backupHeaderPrefix = `{"format":"sharevault-backup",`
-	backupHeader       = backupHeaderPrefix + `"format_version":3}`
+	backupHeader       = backupHeaderPrefix + `"format_version":4}`
+	// backupHeaderV3 starts a backup whose records have no incarnation and no time of their put.
+	backupHeaderV3 = backupHeaderPrefix + `"format_version":3}`
 	// backupHeaderV2 starts a backup whose records have no settings.
 	backupHeaderV2 = backupHeaderPrefix + `"format_version":2}`
 	// backupHeaderV1 starts a backup that has no trailer.
@@ -42,17 +44,17 @@ type backupFraming struct {
 // addMarker takes a line that starts with backupHeaderPrefix.
 func (f *backupFraming) addMarker(line string) error {
 	switch {
-	case line == backupHeader || line == backupHeaderV2 || line == backupHeaderV1:
+	case line == backupHeader || line == backupHeaderV3 || line == backupHeaderV2 || line == backupHeaderV1:
 		if f.refusesHeader {
 			return errUnverifiedBackup
 		}
 		err := f.checkEnd()
-		*f = backupFraming{expectsTrailer: line != backupHeaderV1, hasSettings: line == backupHeader}
+		*f = backupFraming{expectsTrailer: line != backupHeaderV1, hasSettings: line == backupHeader || line == backupHeaderV3}
 		return err
-	case strings.HasPrefix(line, fmt.Sprintf(`%s"format_version":%d,`, backupHeaderPrefix, segmentFormatVersion)):
+	case strings.Contains(line, `,"segment":`):
 		return errors.New("the file is one segment of a backup; import its directory")
 	case !strings.HasPrefix(line, backupTrailerPrefix):
-		return errors.New("the backup is damaged, or has another format version than 1 to 3")
+		return errors.New("the backup is damaged, or has another format version than 1 to 4")
 	case !f.expectsTrailer:
 		return errors.New("the backup is damaged: it has a last line, but lacks its first line")
 	case line != formatBackupTrailer(f.recordCount):

@@ -19,22 +19,52 @@ type backupRecord struct {
 	IsDeleted bool `json:"deleted,omitempty"`
 	// IsUnreadable is true if the export has skipped the path.
 	IsUnreadable bool `json:"unreadable,omitempty"`
+	provenance
 	pathSettings
 	destruction
 }
 
-// readBackupRecord returns nil for a path that was never written or configured.
+// provenance tells which history of its path a version belongs to. Formats 1 to 3 lack it.
+type provenance struct {
+	// Incarnation is that of [client.Revision]. It is a string, because JSON tools round large numbers.
+	Incarnation uint64 `json:"incarnation,omitempty,string"`
+	// PutTime is [client.History.LastPutAt].
+	PutTime time.Time `json:"put_time,omitzero"`
+}
+
+func (p provenance) addToMetadata(metadata *client.Metadata) {
+	metadata.Revision.Incarnation, metadata.PutAt = p.Incarnation, p.PutTime
+}
+
+func (r *backupRecord) getMetadata() client.Metadata {
+	metadata := client.Metadata{Version: r.Version, CreatedAt: r.CreatedTime}
+	r.addToMetadata(&metadata)
+	return metadata
+}
+
+func (r *backupRecord) getObservedState() observedState {
+	settings, _ := r.convertToChange() // Invalid settings equal no others.
+	state := observedState{destruction: r.destruction, incarnation: r.Incarnation, latestVersion: r.Version}
+	state.settings = applyChange(client.Settings{}, settings)
+	if !r.CreatedTime.IsZero() {
+		state.versions = []client.VersionInfo{{Version: r.Version, CreatedAt: r.CreatedTime}}
+	}
+	return state
+}
+
+// readBackupRecord returns nil for a path that was never written, configured or purged.
 func readBackupRecord(ctx context.Context, store Store, path string) (*backupRecord, error) {
 	secret, history, err := store.GetWithHistory(ctx, path)
 	deleted, isDeleted := errors.AsType[*client.DeletedError](err)
 	record := &backupRecord{
 		Path: path, Version: secret.Version, CreatedTime: secret.CreatedAt, Value: secret.Value, IsDeleted: err != nil,
+		provenance:   provenance{history.Revision.Incarnation, history.LastPutAt},
 		pathSettings: newPathSettings(history.Settings), destruction: newDestruction(history, deleted),
 	}
 	switch {
 	case isDeleted:
 		record.Version = deleted.Version
-	case errors.Is(err, client.ErrNotFound) && history.Settings.Revision == 0:
+	case errors.Is(err, client.ErrNotFound) && history.Settings.Revision == 0 && history.DestroyedAt.IsZero():
 		return nil, nil
 	case err != nil && !errors.Is(err, client.ErrNotFound):
 		return nil, fmt.Errorf("read %q: %w", path, err)

@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -12,7 +11,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"filippo.io/age"
@@ -26,24 +24,21 @@ type ChainOptions struct {
 	Identities []age.Identity
 	Selection  Selection
 	Shard      bulk.Shard
-	// AsOf, unless it is zero, excludes the backups that finished after it.
+	// AsOf, unless it is zero, excludes the files that were finished after it.
 	AsOf time.Time
 	// RestoresDestroyed includes the secrets that a later backup shows as destroyed.
 	RestoresDestroyed bool
 }
 
-// Backup is one directory.
-type Backup struct {
-	Directory string
-	// StartedTime is the earliest start of a segment, and FinishedTime the latest end.
-	StartedTime, FinishedTime time.Time
-	// files has an element for each segment of the shard.
+// backupDirectory has a file for each segment of the shard.
+type backupDirectory struct {
+	name  string
 	files []*chainFile
 }
 
 type chainFile struct {
 	segmentFile
-	backup *Backup
+	backup *backupDirectory
 	// previous is nil in a full backup.
 	previous *chainFile
 }
@@ -51,129 +46,134 @@ type chainFile struct {
 // Chain is a set of backups of one cluster, in which every file is authentic and has its predecessor.
 type Chain struct {
 	options ChainOptions
-	// Restored is the backup whose state ReadRecords returns.
-	Restored *Backup
-	// destructions holds what any of the backups shows as destroyed. Versions order the states of a path without a clock.
-	destructions map[pathDigest]destruction
-	mutex        sync.Mutex
+	// segments has an element for each segment of the shard.
+	segments []segmentHistory
+	// IgnoredFiles holds the age files below the directories that are no segment, such as single-file backups.
+	IgnoredFiles []string
+	// UncheckedSelection holds the selections that match nothing, unless in a segment that is not given.
+	UncheckedSelection Selection
+	// isSelectionChecked saves a later pass the search of the other shards.
+	isSelectionChecked bool
 }
 
-// OpenChain reads every backup in directories to its end. Each is a backup, or holds backups.
+// OpenChain reads every backup in directories to its end. Each is a backup, or holds backups at any depth.
 func OpenChain(ctx context.Context, directories []string, options ChainOptions) (*Chain, error) {
 	segments, err := listSegments(options.Shard)
 	if err != nil {
 		return nil, err
 	}
-	backups, err := findBackups(directories, segments)
-	if err != nil {
+	search := backupSearch{hasBackup: map[string]bool{}}
+	if err := search.findBackups(directories, segments); err != nil {
 		return nil, err
 	}
-	chain := &Chain{options: options, destructions: map[pathDigest]destruction{}}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(runtime.GOMAXPROCS(0))
-	for _, backup := range backups {
+	for _, backup := range search.backups {
 		for index, file := range backup.files {
-			readers.Go(func() error { return chain.verifyFile(ctx, file, segments[index]) })
+			readers.Go(func() (err error) {
+				if ctx.Err() != nil {
+					return context.Cause(ctx)
+				}
+				file.segmentFile, err = readSegment(file.name, segments[index], options.Identities,
+					func([]byte) error { return context.Cause(ctx) })
+				return err
+			})
 		}
 	}
 	if err := readers.Wait(); err != nil {
 		return nil, err
 	}
-	if err := linkFiles(backups); err != nil {
+	if err := linkFiles(search.backups); err != nil {
 		return nil, err
 	}
-	chain.Restored, err = selectBackup(backups, options.AsOf)
-	return chain, err
+	chain := &Chain{options: options, IgnoredFiles: search.ignoredFiles}
+	for index := range segments {
+		var files []*chainFile
+		for _, backup := range search.backups {
+			files = append(files, backup.files[index])
+		}
+		history, err := selectFiles(files, options.AsOf, time.Now())
+		if err != nil {
+			return nil, err
+		}
+		chain.segments = append(chain.segments, history)
+	}
+	return chain, nil
+}
+
+// backupSearch visits every directory once, however many links name it.
+type backupSearch struct {
+	// hasBackup has the resolved name of each visited directory, and whether that is or holds a backup.
+	hasBackup    map[string]bool
+	backups      []*backupDirectory
+	ignoredFiles []string
 }
 
 // findBackups refuses a backup that lacks the file of one of segments.
-func findBackups(directories []string, segments []int) (backups []*Backup, err error) {
-	isListed := map[string]bool{}
-	for _, argument := range directories {
-		found, err := listBackupDirectories(argument, false)
-		if err != nil {
-			return nil, err
-		} else if len(found) == 0 {
-			return nil, fmt.Errorf("%s is no backup directory, and holds none", argument)
-		}
-		for _, directory := range found {
-			// A link such as "latest" names a backup a second time.
-			resolved, err := filepath.EvalSymlinks(directory)
-			if err == nil {
-				resolved, err = filepath.Abs(resolved)
-			}
-			if err != nil {
-				return nil, err
-			} else if !isListed[resolved] {
-				isListed[resolved], backups = true, append(backups, &Backup{Directory: directory})
-			}
+func (s *backupSearch) findBackups(directories []string, segments []int) error {
+	for _, directory := range directories {
+		if hasBackup, err := s.searchDirectory(directory); err != nil {
+			return err
+		} else if !hasBackup {
+			return fmt.Errorf("%s is no backup directory, and holds none", directory)
 		}
 	}
-	for _, backup := range backups {
+	for _, backup := range s.backups {
 		for _, segment := range segments {
-			name := getSegmentFile(backup.Directory, segment, segmentSuffix)
+			name := getSegmentFile(backup.name, segment, segmentSuffix)
 			if _, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) {
-				return nil, fmt.Errorf("the backup %s is incomplete, because %s is missing; finish its export, "+
-					"or leave it and its successors out", backup.Directory, filepath.Base(name))
+				return fmt.Errorf("the backup %s is incomplete, because %s is missing; finish its export, "+
+					"or leave it and its successors out", backup.name, filepath.Base(name))
 			}
 			backup.files = append(backup.files, &chainFile{segmentFile: segmentFile{name: name}, backup: backup})
 		}
 	}
-	return backups, nil
+	return nil
 }
 
-// listBackupDirectories returns directory if it has a file of a segment, and otherwise those below it that do.
-// It follows no link below directory any further than to a backup.
-func listBackupDirectories(directory string, isLink bool) (found []string, err error) {
+// searchDirectory follows every link, and also descends into a backup.
+func (s *backupSearch) searchDirectory(directory string) (hasBackup bool, err error) {
+	resolved, err := filepath.Abs(directory)
+	if err == nil {
+		resolved, err = filepath.EvalSymlinks(resolved)
+	}
+	if hasBackup, isVisited := s.hasBackup[resolved]; err != nil || isVisited {
+		return hasBackup, err
+	}
 	entries, err := os.ReadDir(directory)
-	switch {
-	case err != nil:
-		return nil, err
-	case slices.ContainsFunc(entries, isSegmentEntry):
-		return []string{directory}, nil
-	case isLink:
-		return nil, nil
+	if err != nil {
+		return false, err
+	}
+	s.hasBackup[resolved] = slices.ContainsFunc(entries, isSegmentEntry)
+	if s.hasBackup[resolved] {
+		s.backups = append(s.backups, &backupDirectory{name: directory})
 	}
 	for _, entry := range entries {
-		name := filepath.Join(directory, entry.Name())
-		if information, err := os.Stat(name); err != nil {
-			return nil, err
-		} else if !information.IsDir() || entry.Name() == "lost+found" {
+		if isSegmentEntry(entry) || entry.Name() == "lost+found" {
 			continue
 		}
-		below, err := listBackupDirectories(name, !entry.IsDir())
+		name := filepath.Join(directory, entry.Name())
+		information, err := os.Stat(name)
 		if err != nil {
-			return nil, err
+			return false, err
 		}
-		found = append(found, below...)
+		if information.IsDir() {
+			hasBackupBelow, err := s.searchDirectory(name)
+			if err != nil {
+				return false, err
+			}
+			s.hasBackup[resolved] = s.hasBackup[resolved] || hasBackupBelow
+		} else if filepath.Ext(name) == segmentSuffix {
+			s.ignoredFiles = append(s.ignoredFiles, name)
+		}
 	}
-	return found, nil
+	return s.hasBackup[resolved], nil
 }
 
 func isSegmentEntry(entry fs.DirEntry) bool {
 	isSegment, _ := filepath.Match("[0-9][0-9]"+segmentSuffix, entry.Name())
 	isIndex, _ := filepath.Match("[0-9][0-9]"+indexSuffix, entry.Name())
 	return isSegment || isIndex
-}
-
-func (c *Chain) verifyFile(ctx context.Context, file *chainFile, segment int) (err error) {
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	file.segmentFile, err = readSegment(file.name, segment, c.options.Identities, func(line []byte) error {
-		// The search saves decoding the other records.
-		if c.options.RestoresDestroyed || !bytes.Contains(line, []byte(`,"destroyed_version":`)) {
-			return context.Cause(ctx)
-		}
-		record, err := parseBackupRecord(line)
-		clear(record.Value)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		digest := hashPath(record.Path)
-		c.destructions[digest] = c.destructions[digest].addDestruction(record.destruction)
-		return err
-	})
-	return err
 }
 
 func parseBackupRecord(line []byte) (record backupRecord, err error) {
@@ -183,8 +183,8 @@ func parseBackupRecord(line []byte) (record backupRecord, err error) {
 	return record, nil
 }
 
-// linkFiles sets the predecessor of each file, and the times of each backup.
-func linkFiles(backups []*Backup) error {
+// linkFiles sets the predecessor of each file.
+func linkFiles(backups []*backupDirectory) error {
 	type fileKey struct {
 		segment int
 		id      string
@@ -200,12 +200,6 @@ func linkFiles(backups []*Backup) error {
 			}
 			files[key] = file
 		}
-		backup.StartedTime = slices.MinFunc(backup.files, func(a, b *chainFile) int {
-			return a.header.StartedTime.Compare(b.header.StartedTime)
-		}).header.StartedTime
-		backup.FinishedTime = slices.MaxFunc(backup.files, func(a, b *chainFile) int {
-			return a.trailer.FinishedTime.Compare(b.trailer.FinishedTime)
-		}).trailer.FinishedTime
 	}
 	for _, backup := range backups {
 		for _, file := range backup.files {
@@ -220,14 +214,14 @@ func linkFiles(backups []*Backup) error {
 }
 
 // checkBackupOrder refuses a backup that precedes itself, as it does if two have exchanged a file.
-func checkBackupOrder(backups []*Backup) error {
-	isOrdered := map[*Backup]bool{}
-	var visitBackup func(backup *Backup) error
-	visitBackup = func(backup *Backup) error {
+func checkBackupOrder(backups []*backupDirectory) error {
+	isOrdered := map[*backupDirectory]bool{}
+	var visitBackup func(backup *backupDirectory) error
+	visitBackup = func(backup *backupDirectory) error {
 		if isFinished, isVisited := isOrdered[backup]; isFinished {
 			return nil
 		} else if isVisited {
-			return fmt.Errorf("the backup %s has files of an earlier or a later one", backup.Directory)
+			return fmt.Errorf("the backup %s has files of an earlier or a later one", backup.name)
 		}
 		isOrdered[backup] = false
 		for _, file := range backup.files {
@@ -248,43 +242,44 @@ func checkBackupOrder(backups []*Backup) error {
 	return nil
 }
 
-// selectBackup returns the latest backup that finished by asOf. Within a chain, its links decide
-// which is the latest, so a clock that was set back hides no increment.
-func selectBackup(backups []*Backup, asOf time.Time) (*Backup, error) {
-	compareTimes := func(a, b *Backup) int { return a.FinishedTime.Compare(b.FinishedTime) }
-	candidates := slices.DeleteFunc(slices.Clone(backups), func(backup *Backup) bool {
-		return !asOf.IsZero() && backup.FinishedTime.After(asOf)
-	})
-	if len(candidates) == 0 {
-		return nil, fmt.Errorf("--as-of %s precedes %s, at which the earliest backup finished",
-			asOf.Format(time.RFC3339Nano), slices.MinFunc(backups, compareTimes).FinishedTime.Format(time.RFC3339Nano))
-	}
-	hasSuccessor := map[*Backup]bool{}
-	for _, backup := range candidates {
-		for file := backup.files[0].previous; file != nil && !hasSuccessor[file.backup]; file = file.previous {
-			hasSuccessor[file.backup] = true
-		}
-	}
-	candidates = slices.DeleteFunc(candidates, func(backup *Backup) bool { return hasSuccessor[backup] })
-	return slices.MaxFunc(candidates, compareTimes), nil
-}
-
 // GetClusterID returns the ID of the cluster that was backed up.
-func (c *Chain) GetClusterID() string { return c.Restored.files[0].header.Cluster }
+func (c *Chain) GetClusterID() string { return c.segments[0].selected.header.Cluster }
 
 // GetDescription identifies the records of c in a state file.
 func (c *Chain) GetDescription() string {
 	hash := sha256.New()
-	for _, file := range c.Restored.files {
-		_, _ = hash.Write([]byte(file.header.ID))
+	for _, segment := range c.segments {
+		_, _ = hash.Write([]byte(segment.selected.header.ID))
 	}
 	return fmt.Sprintf("backup %.8x", hash.Sum(nil))
 }
 
-// CountLinks returns the number of backups from a full one to c.Restored.
-func (c *Chain) CountLinks() (linkCount int) {
-	for file := c.Restored.files[0]; file != nil; file = file.previous {
-		linkCount++
+// SelectedBackup describes the files of one directory whose state a restore yields.
+type SelectedBackup struct {
+	Directory string
+	// LinkCount is the number of backups from a full one to this one.
+	LinkCount, SegmentCount int
+	// StartedTime is the earliest start of those segments, and FinishedTime their latest end.
+	StartedTime, FinishedTime time.Time
+}
+
+// ListSelectedBackups has several elements if backups overlap in time, or if AsOf is within one.
+func (c *Chain) ListSelectedBackups() (backups []SelectedBackup) {
+	for _, segment := range c.segments {
+		file := segment.selected
+		index := slices.IndexFunc(backups, func(backup SelectedBackup) bool { return backup.Directory == file.backup.name })
+		if index < 0 {
+			index = len(backups)
+			backups = append(backups, SelectedBackup{
+				Directory: file.backup.name, LinkCount: len(file.listLinks()), StartedTime: file.header.StartedTime,
+			})
+		}
+		backup := &backups[index]
+		backup.SegmentCount++
+		if file.header.StartedTime.Before(backup.StartedTime) {
+			backup.StartedTime = file.header.StartedTime
+		}
+		backup.FinishedTime = getLaterTime(backup.FinishedTime, file.trailer.FinishedTime)
 	}
-	return linkCount
+	return backups
 }

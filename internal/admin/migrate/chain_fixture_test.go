@@ -1,12 +1,14 @@
 package migrate
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,6 +37,9 @@ type mockCluster struct {
 	commitCount uint64
 	// unreadablePaths is a set of paths.
 	unreadablePaths sync.Map
+	// getNodeTime and isNodeDown may be nil.
+	getNodeTime func(placement.NodeID) time.Time
+	isNodeDown  func(placement.NodeID) bool
 }
 
 func newMockCluster(t *testing.T) *mockCluster {
@@ -46,10 +51,11 @@ func newMockCluster(t *testing.T) *mockCluster {
 	}
 }
 
-// applyChanges takes "PATH=VALUE", "delete PATH", "undelete PATH" and "destroy PATH".
+// applyChanges takes "PATH=VALUE", "delete PATH", "undelete PATH", "destroy PATH" and "purge PATH".
 func (c *mockCluster) applyChanges(changes ...string) {
 	actions := map[string]client.Action{
 		"delete": client.ActionDelete, "undelete": client.ActionUndelete, "destroy": client.ActionDestroy,
+		"purge": client.ActionPurge,
 	}
 	for _, change := range changes {
 		var err error
@@ -62,6 +68,13 @@ func (c *mockCluster) applyChanges(changes ...string) {
 			_, err = c.ApplyAction(c.t.Context(), path, actions[name], 0)
 		}
 		require.NoError(c.t, err)
+		c.addCommits(path)
+	}
+}
+
+// addCommits must follow each change that applyChanges has not made.
+func (c *mockCluster) addCommits(paths ...string) {
+	for _, path := range paths {
 		key := c.clusterMap.HashPath(path)
 		bucket := binary.BigEndian.Uint16(key[:])
 		if c.commitCount++; c.commits[bucket] == nil {
@@ -69,6 +82,38 @@ func (c *mockCluster) applyChanges(changes ...string) {
 		}
 		c.commits[bucket][path] = c.commitCount
 	}
+}
+
+// wipeDisks removes every record, and keeps the cluster's ID and its backups.
+func (c *mockCluster) wipeDisks() {
+	c.MemoryStore, c.commits = clienttest.MemoryStore{}, map[uint16]map[string]uint64{}
+}
+
+func (c *mockCluster) destroyVersion(path string, version uint64) {
+	_, err := c.ApplyToVersions(c.t.Context(), path, client.ActionDestroy, []uint64{version})
+	require.NoError(c.t, err)
+	c.addCommits(path)
+}
+
+func (c *mockCluster) getSegment(path string) int {
+	return int(c.clusterMap.HashPath(path).GetRange()) / rangesPerSegment
+}
+
+// takeFileBackup returns the source of a single-file backup.
+func (c *mockCluster) takeFileBackup() Source {
+	var file bytes.Buffer
+	exporter := Exporter{Limits: testLimits, Store: c, Recipients: []age.Recipient{c.key.Recipient()}, OnProgress: func(int) {}}
+	_, err := exporter.WriteBackup(c.t.Context(), &file)
+	require.NoError(c.t, err)
+	return newTextSource(file.String(), FileOptions{Identities: []age.Identity{c.key}})
+}
+
+// openSource is openChain for backups that must open.
+func (c *mockCluster) openSource(options ChainOptions, names ...string) Source {
+	c.t.Helper()
+	chain, err := c.openChain(options, names...)
+	require.NoError(c.t, err)
+	return chain.ReadRecords
 }
 
 func (c *mockCluster) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
@@ -97,7 +142,10 @@ func (c *mockCluster) VisitUnknownCommits(
 	return len(c.commits[bucket]), nil
 }
 
-func (c *mockCluster) callNode(_ context.Context, _ placement.NodeID, request protocol.Request, reply codec.Message) error {
+func (c *mockCluster) callNode(_ context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	if c.isNodeDown != nil && c.isNodeDown(node) {
+		return syscall.ECONNREFUSED
+	}
 	service := listing.Service{
 		GetMapVersion: func() uint64 { return c.clusterMap.Version },
 		GetRanges: func() (ranges listing.RangeSet) {
@@ -108,7 +156,11 @@ func (c *mockCluster) callNode(_ context.Context, _ placement.NodeID, request pr
 		},
 	}
 	if digests, isMatch := request.(*listing.DigestRequest); isMatch {
-		return codec.Decode(codec.Encode(service.HandleDigests(c, digests)), reply)
+		answer := service.HandleDigests(c, digests)
+		if c.getNodeTime != nil {
+			answer.WallTime = uint64(c.getNodeTime(node).UnixMicro())
+		}
+		return codec.Decode(codec.Encode(answer), reply)
 	}
 	commits, err := service.HandleCommits(c, request.(*listing.CommitsRequest))
 	require.NoError(c.t, err)

@@ -1,46 +1,148 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-
-	"github.com/wayward-custody/sharevault/client"
+	"io/fs"
+	"slices"
 )
 
 var errSkippedByExport = fmt.Errorf("%w: the export skipped it, so only an earlier version can be restored",
 	ErrDamagedSource)
 
-// ReadRecords is a [Source] of the latest record of each path in c.Restored and its predecessors. It reads
+// ReadRecords is a [Source] of the latest record of each path in the selected files and their predecessors. It reads
 // one segment at a time, newest file first, so each secret is written once however long the chain is.
-func (c *Chain) ReadRecords(_ context.Context, start Position, emit func(Record) error) error {
+func (c *Chain) ReadRecords(ctx context.Context, start Position, emit func(Record) error) error {
 	recordCount, matcher := 0, c.options.Selection.newMatcher()
-	for _, newest := range c.Restored.files {
-		// A path has the value false while all its records are those of exports that skipped it.
-		isDecided := map[pathDigest]bool{}
-		visitLine := func(line []byte) error {
-			stored, err := parseBackupRecord(line)
-			digest := hashPath(stored.Path)
-			isOutdated, isSeen := isDecided[digest]
-			if err == nil && !isOutdated && (!isSeen || !stored.IsUnreadable) && matcher.matchPath(stored.Path) {
-				if isDecided[digest], recordCount = !stored.IsUnreadable, recordCount+1; recordCount > start.RecordCount {
-					return emit(c.convertRecord(&stored, digest))
-				}
+	for _, segment := range c.segments {
+		err := c.readSegmentRecords(segment, matcher, func(record Record) error {
+			if recordCount++; recordCount > start.RecordCount {
+				return emit(record)
 			}
-			clear(stored.Value)
+			clear(record.Value)
+			return nil
+		})
+		if err != nil {
 			return err
 		}
-		for file := newest; file != nil; file = file.previous {
-			if err := c.readFile(file, visitLine); err != nil {
+	}
+	return c.checkSelection(ctx, matcher)
+}
+
+// readSegmentRecords emits an error for what the selected file lacks: a path that its export has skipped, or a key
+// range. Only for those does it also search the files of other chains, and it marks what it finds as superseded.
+func (c *Chain) readSegmentRecords(segment segmentHistory, matcher *pathMatcher, emit func(Record) error) error {
+	laterStates, err := c.readLaterStates(segment)
+	if err != nil {
+		return err
+	}
+	unlistedRanges := segment.selected.trailer.UnlistedRanges
+	if len(unlistedRanges) > 0 {
+		err := emit(Record{Path: segment.selected.name, isFromChain: true, Err: fmt.Errorf(
+			"%w: the export could not list the key ranges %v, so it may lack their changes", ErrDamagedSource, unlistedRanges)})
+		if err != nil {
+			return err
+		}
+	}
+	// A path is in skippedPaths from the record of an export that has skipped it until its next record with a state.
+	finishedPaths, skippedPaths := map[pathDigest]bool{}, map[pathDigest]bool{}
+	links := segment.selected.listLinks()
+	for _, file := range slices.Concat(links[:1], segment.earlier) {
+		isIncomplete := len(unlistedRanges) > 0 && file != segment.selected
+		takesAllPaths := isIncomplete || slices.Contains(links, file)
+		if !takesAllPaths && len(skippedPaths) == 0 {
+			continue
+		}
+		err := c.readFile(file, func(line []byte) error {
+			stored, err := parseBackupRecord(line)
+			digest := hashPath(stored.Path)
+			wasSkipped := skippedPaths[digest]
+			if err != nil || finishedPaths[digest] || wasSkipped && stored.IsUnreadable || !wasSkipped && !takesAllPaths ||
+				!matcher.matchPath(stored.Path) {
+				clear(stored.Value)
+				return err
+			}
+			if stored.IsUnreadable {
+				skippedPaths[digest] = true
+			} else {
+				finishedPaths[digest] = true
+				delete(skippedPaths, digest)
+			}
+			record := convertRecord(&stored)
+			record.laterStates, record.isSuperseded = laterStates[digest], wasSkipped || isIncomplete
+			return emit(record)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLaterStates returns the records of the later files that show a destruction.
+func (c *Chain) readLaterStates(segment segmentHistory) (map[pathDigest][]observedState, error) {
+	if c.options.RestoresDestroyed {
+		return nil, nil
+	}
+	states := map[pathDigest][]observedState{}
+	for _, file := range segment.later {
+		err := c.readFile(file, func(line []byte) error {
+			// The search saves decoding the other records.
+			if !bytes.Contains(line, []byte(`,"destroyed_`)) {
+				return nil
+			}
+			stored, err := parseBackupRecord(line)
+			clear(stored.Value)
+			digest := hashPath(stored.Path)
+			states[digest] = append(states[digest], stored.getObservedState())
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return states, nil
+}
+
+// checkSelection fails unless each selection has a match, in this shard or in the files of another.
+func (c *Chain) checkSelection(ctx context.Context, matcher *pathMatcher) error {
+	if c.isSelectionChecked {
+		return nil
+	}
+	ownSegments, directories := map[int]bool{}, map[string]bool{}
+	for _, segment := range c.segments {
+		ownSegments[segment.selected.header.Segment] = true
+		for _, file := range segment.selected.listLinks() {
+			directories[file.backup.name] = true
+		}
+	}
+	hasAllFiles := true
+	for number := 0; number < SegmentCount && matcher.checkMatches() != nil; number++ {
+		if ownSegments[number] {
+			continue
+		}
+		for directory := range directories {
+			_, err := readSegment(getSegmentFile(directory, number, segmentSuffix), number, c.options.Identities, func(line []byte) error {
+				stored, err := parseBackupRecord(line)
+				clear(stored.Value)
+				matcher.matchPath(stored.Path)
+				return cmp.Or(err, context.Cause(ctx))
+			})
+			if errors.Is(err, fs.ErrNotExist) {
+				hasAllFiles = false
+			} else if err != nil {
 				return err
 			}
 		}
 	}
-	// The other shards may hold the selected paths.
-	if len(c.Restored.files) < SegmentCount {
-		return nil
+	if err := matcher.checkMatches(); err != nil && hasAllFiles {
+		return err
 	}
-	return matcher.checkMatches()
+	c.isSelectionChecked, c.UncheckedSelection = true, matcher.listUnmatched()
+	return nil
 }
 
 // readFile returns an error of visitLine as it is.
@@ -56,20 +158,13 @@ func (c *Chain) readFile(file *chainFile, visitLine func([]byte) error) error {
 	return cmp.Or(visitErr, err)
 }
 
-func (c *Chain) convertRecord(stored *backupRecord, digest pathDigest) Record {
+func convertRecord(stored *backupRecord) Record {
 	settings, err := stored.convertToChange()
-	record := Record{
-		Path: stored.Path, Value: stored.Value, Err: err, isExported: true, isFromChain: true,
-		original: client.Metadata{Version: stored.Version, CreatedAt: stored.CreatedTime}, settings: fillDefaults(settings),
+	if stored.IsUnreadable {
+		err = errSkippedByExport
 	}
-	switch {
-	case stored.IsUnreadable:
-		record.Err = errSkippedByExport
-	case stored.IsDeleted:
-		record.isDeleted = true
-	case c.destructions[digest].includesVersion(stored.Version):
-		clear(stored.Value)
-		record.Value, record.isDestroyed = nil, true
+	return Record{
+		Path: stored.Path, Value: stored.Value, Err: err, isExported: true, isFromChain: true, isDeleted: stored.IsDeleted,
+		original: stored.getMetadata(), settings: fillDefaults(settings), savedState: stored.getObservedState(),
 	}
-	return record
 }

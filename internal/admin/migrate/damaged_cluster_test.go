@@ -32,7 +32,8 @@ func (s lostSecretStore) Get(ctx context.Context, path string) (client.Secret, e
 
 func (s lostSecretStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
 	secret, err := s.Get(ctx, path)
-	return secret, client.History{}, err
+	history, _ := s.GetHistory(ctx, path)
+	return secret, history, err
 }
 
 func TestImportReplacesALostSecretOnlyWithOverwrite(t *testing.T) {
@@ -67,11 +68,11 @@ func TestImportReplacesALostSecretOnlyWithOverwrite(t *testing.T) {
 // unknownKeyStore reads a/00001 as a value whose writer key is unknown, but not known to be lost.
 type unknownKeyStore struct{ *clienttest.MemoryStore }
 
-func (s unknownKeyStore) Get(ctx context.Context, path string) (client.Secret, error) {
+func (s unknownKeyStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
 	if path == "a/00001" {
-		return client.Secret{}, errors.Join(client.ErrUnavailable, client.ErrUnauthenticated, writerkey.ErrUnknownKey)
+		return client.Secret{}, client.History{}, errors.Join(client.ErrUnavailable, client.ErrUnauthenticated, writerkey.ErrUnknownKey)
 	}
-	return s.MemoryStore.Get(ctx, path)
+	return s.MemoryStore.GetWithHistory(ctx, path)
 }
 
 func TestImportKeepsASecretWithAnUnknownKeyAndContinues(t *testing.T) {
@@ -93,9 +94,9 @@ func TestImportKeepsASecretWithAnUnknownKeyAndContinues(t *testing.T) {
 // undeletingStore undeletes each secret just after it is read.
 type undeletingStore struct{ *clienttest.MemoryStore }
 
-func (s undeletingStore) Get(ctx context.Context, path string) (client.Secret, error) {
-	secret, err := s.MemoryStore.Get(ctx, path)
-	return secret, errors.Join(err, s.Undelete(ctx, path))
+func (s undeletingStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
+	secret, history, err := s.MemoryStore.GetWithHistory(ctx, path)
+	return secret, history, errors.Join(err, s.Undelete(ctx, path))
 }
 
 func TestRestoreKeepsAConcurrentUndelete(t *testing.T) {

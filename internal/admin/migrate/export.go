@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"filippo.io/age"
 
@@ -80,15 +79,9 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 }
 
 func (e *Exporter) listPaths(ctx context.Context, emit func(client.ScannedPath) error) error {
-	return listPaths(ctx, e.Store, e.Prefix, e.RetryTimeout, emit)
-}
-
-func listPaths(
-	ctx context.Context, store Store, prefix string, retryTimeout time.Duration, emit func(client.ScannedPath) error,
-) error {
-	options := client.ListOptions{Prefix: prefix, Limit: client.MaxListLimit, IsRecursive: true}
+	options := client.ListOptions{Prefix: e.Prefix, Limit: client.MaxListLimit, IsRecursive: true}
 	for {
-		page, err := retryOperation(ctx, retryTimeout, func() (client.Page, error) { return store.List(ctx, options) })
+		page, err := retryOperation(ctx, e.RetryTimeout, func() (client.Page, error) { return e.Store.List(ctx, options) })
 		if err != nil {
 			return err
 		}

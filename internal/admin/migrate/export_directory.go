@@ -19,6 +19,7 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/listing"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
 // exportPageSize bounds the secrets in memory, to 64 times this number.
@@ -30,6 +31,9 @@ const (
 	OutcomeDeleted    bulk.Outcome = "deleted"
 	OutcomeUnreadable bulk.Outcome = "unreadable"
 )
+
+// ErrCompleteBackup reports a directory that already holds the whole backup that the export would write.
+var ErrCompleteBackup = errors.New("holds a complete backup, and export replaces no file")
 
 // DirectoryExporter writes a full backup or an increment to a directory.
 type DirectoryExporter struct {
@@ -46,16 +50,19 @@ type DirectoryExporter struct {
 	OnProgress func(*bulk.Progress)
 	// OnUnreadable, if set, receives the error of each secret that stays unavailable. The backup then
 	// names that path, and the next increment reads it again. Otherwise such a secret fails the export.
+	// The same holds for a key range that stays without a read quorum: see [ExportSummary.UnlistedRanges].
 	OnUnreadable func(error)
 }
 
-// ExportSummary describes a finished export.
+// ExportSummary describes a finished export. It is also valid with [ErrCompleteBackup].
 type ExportSummary struct {
 	// Counts covers this run, and so omits the ResumedSegmentCount segments of earlier ones.
 	Counts              map[bulk.Outcome]int
 	ResumedSegmentCount int
 	// EarlierUnreadableCount counts the paths that those segments have skipped.
 	EarlierUnreadableCount int
+	// UnlistedRanges holds the key ranges, of all segments, whose changes the backup may lack.
+	UnlistedRanges []int
 	// StartedTime is the earliest start of a segment. The backup has every write that was acknowledged before it.
 	StartedTime time.Time
 }
@@ -69,6 +76,8 @@ type exportedPath struct {
 	// failedAt is the time of the first failed read.
 	failedAt  time.Time
 	isSkipped bool
+	// isRangeMissing is true if the listing has already waited for a read quorum.
+	isRangeMissing bool
 }
 
 // segmentExport is the state of one part of the job.
@@ -78,6 +87,10 @@ type segmentExport struct {
 	// known belongs to the previous backup. changedBuckets holds the buckets that are still to compare.
 	known          listing.KnownCommits
 	changedBuckets []uint16
+	// missingRanges had no read quorum in one of the listings.
+	missingRanges listing.RangeSet
+	// localStartTime is index.header.StartedTime by the clock of this host, with a monotonic reading.
+	localStartTime time.Time
 	// mutex guards index.commits, which the listing and the commit of a page extend concurrently.
 	mutex sync.Mutex
 	index segmentIndex
@@ -88,12 +101,20 @@ type directoryExport struct {
 	directory   string
 	segments    []*segmentExport
 	reportMutex sync.Mutex
+	// recipientDigests is the result of hashRecipients.
+	recipientDigests []string
+	// getQuorumDeadline ends the wait for key ranges without a read quorum. Its first call starts that wait.
+	getQuorumDeadline func() time.Time
 }
 
 // WriteDirectory writes the segments of e.Shard that directory lacks. With its predecessors, each holds every
 // write that was acknowledged before the segment started, or a later state of that path.
 func (e *DirectoryExporter) WriteDirectory(ctx context.Context, directory string) (summary ExportSummary, err error) {
 	export := &directoryExport{DirectoryExporter: e, directory: directory}
+	export.getQuorumDeadline = sync.OnceValue(func() time.Time { return time.Now().Add(e.RetryTimeout) })
+	if export.recipientDigests, err = hashRecipients(e.Recipients); err != nil {
+		return summary, err
+	}
 	if summary, err = export.planSegments(); err != nil {
 		return summary, err
 	}
@@ -110,12 +131,24 @@ func (e *DirectoryExporter) WriteDirectory(ctx context.Context, directory string
 	if summary.Counts = progress.Counts; err != nil {
 		return summary, err
 	}
-	return summary, errors.Join(syncOutputDirectory(directory), syncOutputDirectory(filepath.Join(directory, "..")))
+	for _, segment := range export.segments {
+		summary.addSegment(&segment.index)
+	}
+	// Another shard may have started at the same time.
+	ownSegments, _ := listSegments(e.Shard)
+	return summary, errors.Join(export.checkOtherShards(ownSegments), export.syncDirectories())
+}
+
+func (s *ExportSummary) addSegment(index *segmentIndex) {
+	if s.StartedTime.IsZero() || index.header.StartedTime.Before(s.StartedTime) {
+		s.StartedTime = index.header.StartedTime
+	}
+	s.UnlistedRanges = append(s.UnlistedRanges, index.UnlistedRanges...)
 }
 
 // planSegments checks the input before it creates anything, and selects the unfinished segments.
 func (e *directoryExport) planSegments() (ExportSummary, error) {
-	summary, wasInterrupted := ExportSummary{StartedTime: time.Now()}, false
+	summary, wasInterrupted := ExportSummary{}, false
 	numbers, err := listSegments(e.Shard)
 	if err != nil {
 		return summary, err
@@ -139,16 +172,50 @@ func (e *directoryExport) planSegments() (ExportSummary, error) {
 		if err != nil || finished.header.PreviousID != previous.header.ID || finished.header.Cluster != e.ClusterID {
 			return summary, errors.Join(fmt.Errorf("%s holds another backup, and export replaces no file", e.directory), err)
 		}
-		if finished.header.StartedTime.Before(summary.StartedTime) {
-			summary.StartedTime = finished.header.StartedTime
+		if err := e.checkRecipients(finished); err != nil {
+			return summary, err
 		}
-		summary.EarlierUnreadableCount += finished.unreadableCount
+		summary.addSegment(finished)
+		summary.EarlierUnreadableCount += finished.UnreadableCount
 		summary.ResumedSegmentCount, wasInterrupted = summary.ResumedSegmentCount+1, wasInterrupted || isPublished
 	}
+	if err := e.checkOtherShards(numbers); err != nil {
+		return summary, err
+	}
 	if len(e.segments) == 0 && !wasInterrupted {
-		return summary, fmt.Errorf("%s holds a complete backup, and export replaces no file", e.directory)
+		return summary, errors.Join(fmt.Errorf("%s %w", e.directory, ErrCompleteBackup), e.syncDirectories())
 	}
 	return summary, os.MkdirAll(e.directory, 0o700)
+}
+
+func (e *directoryExport) syncDirectories() error {
+	return errors.Join(syncOutputDirectory(e.directory), syncOutputDirectory(filepath.Join(e.directory, "..")))
+}
+
+// checkRecipients keeps the invariant that exactly the recipients of an export open every segment of its directory.
+func (e *directoryExport) checkRecipients(finished *segmentIndex) error {
+	if slices.Equal(finished.Recipients, e.recipientDigests) {
+		return nil
+	}
+	return fmt.Errorf("segment %d of %s is encrypted for other recipients, or by an earlier release; "+
+		"give those recipients, or remove the directory", finished.header.Segment, e.directory)
+}
+
+// checkOtherShards checks the recipients of the finished segments that are not in ownSegments.
+func (e *directoryExport) checkOtherShards(ownSegments []int) error {
+	for number := range SegmentCount {
+		if slices.Contains(ownSegments, number) {
+			continue
+		}
+		finished, err := loadSegmentIndex(e.directory, number)
+		if err == nil {
+			err = e.checkRecipients(finished)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // loadPreviousIndex returns an empty index for a full backup.
@@ -169,6 +236,11 @@ func (e *directoryExport) loadPreviousIndex(segment int) (*segmentIndex, error) 
 	case index.header.Cluster != e.ClusterID:
 		return nil, fmt.Errorf("--since %s is a backup of cluster %s, expected %s; take a full one",
 			e.PreviousDirectory, index.header.Cluster, e.ClusterID)
+	case len(index.Recipients) > 0 && slices.ContainsFunc(e.recipientDigests, func(digest string) bool {
+		return !slices.Contains(index.Recipients, digest)
+	}):
+		return nil, fmt.Errorf("--since %s is not encrypted for each of the recipients, so one of them "+
+			"could not restore the increment; take a full backup", e.PreviousDirectory)
 	}
 	return index, nil
 }
@@ -181,15 +253,19 @@ func (e *directoryExport) startSegment(ctx context.Context, segment *segmentExpo
 	}
 	segment.known, segment.index = previous.commits, segmentIndex{commits: listing.KnownCommits{}, header: segmentHeader{
 		Format: backupFormatName, FormatVersion: segmentFormatVersion, Cluster: e.ClusterID, Segment: segment.number,
-		ID: rand.Text(), PreviousID: previous.header.ID, StartedTime: time.Now().UTC(),
-	}}
-	err = e.RunLister(ctx, func(ctx context.Context, lister *listing.Lister) (err error) {
-		segment.changedBuckets, err = lister.FindChangedBuckets(ctx, listSegmentRanges(segment.number), segment.known)
+		ID: rand.Text(), PreviousID: previous.header.ID,
+	}, indexSummary: indexSummary{Recipients: e.recipientDigests}}
+	var comparison listing.DigestComparison
+	err = e.runListing(ctx, segment, func(ctx context.Context, lister *listing.Lister, missing *listing.RangeSet) (err error) {
+		segment.localStartTime = time.Now()
+		comparison, err = lister.FindChangedBuckets(ctx, listSegmentRanges(segment.number), segment.known, missing)
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	segment.changedBuckets = comparison.Buckets
+	segment.index.header.StartedTime = segment.localStartTime.Add(comparison.ClockOffset).UTC()
 	for bucket, hashes := range segment.known {
 		if _, isChanged := slices.BinarySearch(segment.changedBuckets, bucket); !isChanged {
 			segment.index.commits[bucket] = hashes
@@ -197,6 +273,30 @@ func (e *directoryExport) startSegment(ctx context.Context, segment *segmentExpo
 	}
 	segment.writer, err = createSegment(e.directory, &segment.index.header, e.Recipients)
 	return err
+}
+
+// runListing calls list. If the export skips what is unreadable, it repeats that until the quorum deadline while a
+// key range lacks a read quorum, and then adds the range to segment.missingRanges.
+func (e *directoryExport) runListing(
+	ctx context.Context, segment *segmentExport, list func(context.Context, *listing.Lister, *listing.RangeSet) error,
+) error {
+	for {
+		var missing *listing.RangeSet
+		if e.OnUnreadable != nil {
+			missing = new(listing.RangeSet)
+		}
+		err := e.RunLister(ctx, func(ctx context.Context, lister *listing.Lister) error { return list(ctx, lister, missing) })
+		if err != nil || missing == nil || *missing == (listing.RangeSet{}) {
+			return err
+		}
+		// The lister has waited before it has given up a range.
+		if !time.Now().Before(e.getQuorumDeadline()) {
+			for index, bits := range missing {
+				segment.missingRanges[index] |= bits
+			}
+			return nil
+		}
+	}
 }
 
 // listChanges needs no cursor: a retry continues with segment.changedBuckets, and a later run repeats the segment.
@@ -211,8 +311,8 @@ func (e *directoryExport) listChanges(
 	}
 	for len(segment.changedBuckets) > 0 {
 		var changes []listing.BucketChanges
-		err := e.RunLister(ctx, func(ctx context.Context, lister *listing.Lister) (err error) {
-			changes, err = lister.CompareBuckets(ctx, segment.changedBuckets, segment.known)
+		err := e.runListing(ctx, segment, func(ctx context.Context, lister *listing.Lister, missing *listing.RangeSet) (err error) {
+			changes, err = lister.CompareBuckets(ctx, segment.changedBuckets, segment.known, missing)
 			return err
 		})
 		if err != nil {
@@ -222,8 +322,9 @@ func (e *directoryExport) listChanges(
 		var paths []exportedPath
 		for _, bucket := range changes {
 			segment.addCommits(bucket.Bucket, bucket.Hashes)
+			isRangeMissing := segment.missingRanges.HasRange(placement.RangeIndex(bucket.Bucket / listing.BucketsPerRange))
 			for _, path := range bucket.Paths {
-				paths = append(paths, exportedPath{ChangedPath: path, bucket: bucket.Bucket})
+				paths = append(paths, exportedPath{ChangedPath: path, bucket: bucket.Bucket, isRangeMissing: isRangeMissing})
 			}
 		}
 		const bucketCount = rangesPerSegment * listing.BucketsPerRange
@@ -246,7 +347,7 @@ func (e *directoryExport) readPath(ctx context.Context, item *exportedPath) (bul
 	outcome := OutcomeExported
 	switch {
 	case errors.Is(err, client.ErrUnavailable) && e.OnUnreadable != nil && ctx.Err() == nil &&
-		(!client.IsTransient(err) || time.Since(item.failedAt) >= e.RetryTimeout):
+		(!client.IsTransient(err) || item.isRangeMissing || time.Since(item.failedAt) >= e.RetryTimeout):
 		e.reportMutex.Lock()
 		defer e.reportMutex.Unlock()
 		e.OnUnreadable(err)
@@ -269,7 +370,7 @@ func (e *directoryExport) writePage(_ context.Context, part int, page bulk.Page[
 			err = segment.writer.appendRecord(item.line)
 		}
 		if clear(item.line); item.isSkipped {
-			segment.index.unreadableCount++
+			segment.index.UnreadableCount++
 		}
 		segment.addCommits(item.bucket, item.Hashes)
 	}
@@ -278,7 +379,13 @@ func (e *directoryExport) writePage(_ context.Context, part int, page bulk.Page[
 
 func (e *directoryExport) finishSegment(_ context.Context, part int) error {
 	segment := e.segments[part]
-	return errors.Join(segment.writer.finishSegment(&segment.index), segment.closeWriter())
+	for _, index := range listSegmentRanges(segment.number) {
+		if segment.missingRanges.HasRange(index) {
+			segment.index.UnlistedRanges = append(segment.index.UnlistedRanges, int(index))
+		}
+	}
+	finishedTime := segment.index.header.StartedTime.Add(time.Since(segment.localStartTime))
+	return errors.Join(segment.writer.finishSegment(&segment.index, finishedTime), segment.closeWriter())
 }
 
 func (s *segmentExport) addCommits(bucket uint16, hashes []uint64) {

@@ -89,7 +89,7 @@ func TestBadInputNamesLineAndCauseButNoSecret(t *testing.T) {
 		{text: `{"path":"b","data": {"n": 1.50, "a": "<"}}`, expected: `b={"n":1.50,"a":"<"}` + " \t\n|"},
 		{text: "[\n" + first, expected: "fatal: line 1: the file is a JSON array"},
 		{text: "{\n  \"path\": \"a\"\n}", expected: "fatal: line 1: the object spans several lines"},
-		{text: backupHeaderPrefix + `"format_version":4}`, expected: "another format version"},
+		{text: backupHeaderPrefix + `"format_version":5}`, expected: "another format version"},
 		{text: "", expected: "fatal: the file is empty"},
 		{text: "a,SECRET\n", expected: "fatal: line 1: expected a JSON object, or a CSV header"},
 		{text: "path, value\na, SECRET\n", expected: "fatal: line 1: the header has spaces"},

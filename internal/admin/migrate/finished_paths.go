@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 )
 
@@ -79,8 +78,18 @@ func openFinishedPathLog(file string, shouldReset bool) (*finishedPathLog, error
 // hashWriteStart differs from the digest of every valid path, which has no control character.
 func hashWriteStart(path string) pathDigest { return hashPath(path + "\x00") }
 
-func hashCondition(path string, condition client.Condition) pathDigest {
-	return hashPath(fmt.Sprintf("%s\x00%d %d", path, condition.Version, condition.State))
+// versionState is the latest version of a path, and whether that is not deleted.
+type versionState struct {
+	version   uint64
+	hasSecret bool
+}
+
+func hashCondition(path string, condition versionState) pathDigest {
+	stateCode := 2 // The codes are part of format 1.
+	if condition.hasSecret {
+		stateCode = 1
+	}
+	return hashPath(fmt.Sprintf("%s\x00%d %d", path, condition.version, stateCode))
 }
 
 func (l *finishedPathLog) containsDigest(digest pathDigest) bool {
@@ -97,7 +106,7 @@ func (l *finishedPathLog) mayBeFinished(path string) bool {
 }
 
 // isLaterChange reports whether the state of path that condition names is later than an earlier run's import of it.
-func (l *finishedPathLog) isLaterChange(path string, condition client.Condition) bool {
+func (l *finishedPathLog) isLaterChange(path string, condition versionState) bool {
 	return l.containsPath(path) || l.containsDigest(hashWriteStart(path)) && !l.containsDigest(hashCondition(path, condition))
 }
 
@@ -129,8 +138,8 @@ func (l *finishedPathLog) appendDigests(digests ...pathDigest) error {
 func (l *finishedPathLog) addPath(path string) error { return l.appendDigests(hashPath(path)) }
 
 // addWrite precedes the write, whose result this run may never learn.
-func (l *finishedPathLog) addWrite(path string, condition client.Condition) error {
-	if condition.Version == 0 {
+func (l *finishedPathLog) addWrite(path string, condition versionState) error {
+	if condition.version == 0 {
 		return l.appendDigests(hashWriteStart(path))
 	}
 	return l.appendDigests(hashCondition(path, condition), hashWriteStart(path))

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wayward-custody/sharevault/client"
 )
 
 func TestFinishedPathsSurviveAPartialEntry(t *testing.T) {
@@ -78,7 +76,7 @@ func TestNoFinishedPathFollowsAShortAppend(t *testing.T) {
 	log := openTestState(t, file).finishedPaths
 	log.file = &faultyFile{syncedFile: log.file, shouldFailWrite: true}
 	require.ErrorIs(t, log.addPath("first"), syscall.ENOSPC)
-	require.ErrorIs(t, log.addWrite("second", client.Condition{}), syscall.ENOSPC)
+	require.ErrorIs(t, log.addWrite("second", versionState{}), syscall.ENOSPC)
 	require.Empty(t, openTestState(t, file).finishedPaths.earlierDigests)
 }
 
@@ -86,16 +84,16 @@ func TestFinishedPathsAreSyncedBeforeAWrite(t *testing.T) {
 	log := openTestState(t, filepath.Join(t.TempDir(), "state")).finishedPaths
 	file := &faultyFile{syncedFile: log.file}
 	log.file = file
-	require.NoError(t, log.addWrite("first", client.Condition{}))
+	require.NoError(t, log.addWrite("first", versionState{}))
 	require.Zero(t, file.unsyncedByteCount)
 }
 
 func TestEarlierFinishedPathsAreSyncedBeforeAWrite(t *testing.T) {
 	stateFile := filepath.Join(t.TempDir(), "state")
-	require.NoError(t, openTestState(t, stateFile).finishedPaths.addWrite("first", client.Condition{}))
+	require.NoError(t, openTestState(t, stateFile).finishedPaths.addWrite("first", versionState{}))
 	log := openTestState(t, stateFile).finishedPaths
 	file := &faultyFile{syncedFile: log.file, unsyncedByteCount: pathDigestSize}
 	log.file = file
-	require.NoError(t, log.addWrite("first", client.Condition{}))
+	require.NoError(t, log.addWrite("first", versionState{}))
 	require.Zero(t, file.unsyncedByteCount)
 }

@@ -18,9 +18,14 @@ var (
 	// ErrDeletedSecret is the cause for a path whose secret was deleted in the cluster.
 	ErrDeletedSecret = fmt.Errorf("%w: the secret was deleted, and only --restore-deleted brings it back",
 		client.ErrConflict)
-	// ErrDestroyedSecret is the cause for a path of a backup directory whose secret was erased in the cluster.
+	// ErrDestroyedSecret is the cause for a record of a backup whose secret or settings were erased in the cluster.
 	ErrDestroyedSecret = fmt.Errorf("%w: the secret was destroyed, or its deletion has expired, "+
 		"and only --restore-destroyed brings it back", client.ErrConflict)
+	// ErrDestroyedCopy is the cause for a record of a backup that another history of its path may have destroyed.
+	ErrDestroyedCopy = fmt.Errorf("%w: a version that may be a copy of this one was destroyed after a wipe or in "+
+		"another cluster, and only --restore-destroyed brings it back", client.ErrConflict)
+	// ErrOmittedVersions is the cause for a path that would lack an earlier version which the source serves.
+	ErrOmittedVersions = errors.New("--keep-versions cannot keep every version")
 	// ErrChangedSecret is the cause for a path that differs from a record that an earlier run finished.
 	ErrChangedSecret = fmt.Errorf("%w: the source or the cluster has changed since --state recorded the path "+
 		"as finished; remove the state file to import it again", client.ErrConflict)
@@ -42,12 +47,19 @@ type ImportCounts struct {
 	// Configured records have changed only settings, and Mirrored ones have deleted a secret.
 	Configured int `json:"configured"`
 	Mirrored   int `json:"deleted"`
+	// VersionsDeleted records have deleted only earlier versions.
+	VersionsDeleted int `json:"versions_deleted"`
 	// Unchanged records equal the existing secret.
 	Unchanged int `json:"unchanged"`
 	// Deleted records are paths whose latest version the source has deleted.
 	Deleted int `json:"deleted_in_source"`
 	// Destroyed records are secrets of a backup that a later one shows as destroyed.
 	Destroyed int `json:"destroyed_later"`
+	// Superseded records precede a state that the export has skipped, which counts as Damaged.
+	Superseded int `json:"superseded"`
+	// Incomplete records have an [ErrOmittedVersions], and Unavailable ones have outlasted their retries.
+	Incomplete  int `json:"incomplete"`
+	Unavailable int `json:"unavailable"`
 	// Conflicting, Unreadable, Damaged, Denied and Invalid records are not imported.
 	Conflicting int `json:"conflicting"`
 	Unreadable  int `json:"unreadable"`
@@ -58,13 +70,13 @@ type ImportCounts struct {
 
 // GetFailedCount returns the number of records that were reported as a [RecordError].
 func (c ImportCounts) GetFailedCount() int {
-	return c.Conflicting + c.Unreadable + c.Damaged + c.Denied + c.Invalid
+	return c.Conflicting + c.Unreadable + c.Damaged + c.Denied + c.Invalid + c.Incomplete + c.Unavailable
 }
 
 // GetValidCount returns the number of records that are not invalid.
 func (c ImportCounts) GetValidCount() int {
 	return c.Resumed + c.Created + c.Overwritten + c.Restored + c.Unchanged + c.Deleted + c.Destroyed +
-		c.Configured + c.Mirrored + c.GetFailedCount() - c.Invalid
+		c.Configured + c.Mirrored + c.VersionsDeleted + c.Superseded + c.GetFailedCount() - c.Invalid
 }
 
 // Importer copies the records of a source to a cluster.
@@ -77,13 +89,16 @@ type Importer struct {
 	MayPrefixSelect bool
 	// ShouldOverwrite permits replacing a different secret, and ShouldRestore writing to a deleted path.
 	ShouldOverwrite, ShouldRestore bool
-	// ShouldRestoreDestroyed permits a record of a backup directory to replace a deletion that is not soft.
+	// ShouldRestoreDestroyed permits a record of a backup to bring back what was destroyed.
 	ShouldRestoreDestroyed bool
-	// IsSourceCluster is true if Store is the cluster of a backup directory, and so numbers its versions alike.
+	// IsSourceCluster is true if Store is known to be the cluster of the backup. With a Prefix, the import then needs the
+	// right to read the original paths.
 	IsSourceCluster bool
 	// KeepsVersions writes each version under its number in the source.
 	KeepsVersions bool
-	// MirrorsDeletions soft-deletes each secret that the source has deleted. It excludes State.
+	// MountVersionLimit is the cluster's limit for a path without its own, or 0 if it is unknown.
+	MountVersionLimit int
+	// MirrorsDeletions soft-deletes each secret and earlier version that the source has deleted. It excludes State.
 	MirrorsDeletions bool
 	// State, if set, records each finished path and each write, so that no later run replaces a change that follows them.
 	State *StateFile
@@ -111,6 +126,8 @@ const (
 	// ActionConfigure changes only the settings of a path, and ActionDelete mirrors a deletion.
 	ActionConfigure Action = "configure"
 	ActionDelete    Action = "delete"
+	// ActionDeleteVersions mirrors only the removal of earlier versions.
+	ActionDeleteVersions Action = "delete-versions"
 	// ActionKeepDifferent and ActionKeepDeleted are conflicts.
 	ActionKeepDifferent Action = "keep-different"
 	ActionKeepDeleted   Action = "keep-deleted"
@@ -122,6 +139,8 @@ const (
 	ActionDeletedOnlyInSource Action = "deleted-only-in-source"
 	// ActionDestroyedLater skips a secret that a later backup shows as destroyed.
 	ActionDestroyedLater Action = "destroyed-later"
+	// ActionSuperseded skips a record that precedes a state which the export has skipped.
+	ActionSuperseded Action = "superseded"
 )
 
 // Result describes the import of one record.
@@ -131,6 +150,8 @@ type Result struct {
 	Action Action `json:"action"`
 	// DroppedMetadata describes what the source has and the cluster does not store.
 	DroppedMetadata []string `json:"dropped_metadata,omitempty"`
+	// DeletedVersions holds the earlier versions that the import has soft-deleted.
+	DeletedVersions []uint64 `json:"deleted_versions,omitempty"`
 }
 
 type importResult struct {
@@ -139,6 +160,8 @@ type importResult struct {
 	sourcePath string
 	failure    *RecordError
 	isResumed  bool
+	// isUnavailable is true if the failure has outlasted the retries.
+	isUnavailable bool
 }
 
 // checkRecords returns source with Err set in each record that cannot be stored,
@@ -154,7 +177,7 @@ func (i *Importer) checkRecords(source Source) Source {
 			if record.Err == nil {
 				record.Err = validatePath(i.Prefix + record.Path)
 			}
-			if record.Err == nil && record.fetchValue == nil && !record.isDeleted && !record.isDestroyed {
+			if record.Err == nil && record.fetchValue == nil && !record.isDeleted {
 				record.Err = cmp.Or(client.ValidateValue(record.Value), i.checkVersion(&record))
 			}
 			if record.Err == nil && record.Line > 0 {
@@ -223,13 +246,18 @@ func orderForResumption(source Source) Source {
 // ImportSource imports the records after start. It then compares the others with the cluster: it
 // creates the missing secrets among them, but replaces no readable or deleted one.
 //
-// A record that fails does not stop it; an unavailable server or an unreadable source does. The
-// counts are valid with an error too, but omit the records in progress.
+// A record that fails does not stop it; an unavailable server or an unreadable source does. If single paths stay
+// unavailable, it imports the others and then returns the error of the first. Each record has exactly one count.
+// The counts are valid with an error too, but omit the records in progress.
 func (i *Importer) ImportSource(ctx context.Context, source Source, start Position) (ImportCounts, error) {
 	counts, recordCount, finished := ImportCounts{}, 0, start
+	var outage outageDetector
 	err := runPipeline(ctx, i.Concurrency, func(ctx context.Context, emit func(Record) error) error {
 		return i.checkRecords(orderForResumption(source))(ctx, start, emit)
 	}, i.importRecord, func(result importResult) error {
+		if outage.addResult(&result, i.Concurrency) {
+			return result.failure
+		}
 		counts.addResult(result)
 		if i.OnResult != nil && result.Action != "" {
 			if err := i.OnResult(result.Result); err != nil {
@@ -243,11 +271,44 @@ func (i *Importer) ImportSource(ctx context.Context, source Source, start Positi
 		}
 		return i.OnProgress(recordCount, finished)
 	})
-	return counts, err
+	return counts, cmp.Or(err, outage.firstErr)
+}
+
+// An import takes the cluster for unavailable after this many paths in a row, or in total. Each costs a retry timeout.
+const (
+	maxUnavailableSeriesLength = 16
+	maxUnavailableCount        = 1000
+)
+
+// outageDetector tells single unavailable paths from an outage.
+type outageDetector struct {
+	seriesLength, totalCount int
+	firstErr                 error
+}
+
+// addResult reports whether result ends the import.
+func (d *outageDetector) addResult(result *importResult, concurrency int) (isOutage bool) {
+	if !result.isUnavailable {
+		d.seriesLength = 0
+		return false
+	}
+	d.seriesLength, d.totalCount = d.seriesLength+1, d.totalCount+1
+	if d.firstErr == nil {
+		d.firstErr = result.failure
+	}
+	return d.seriesLength >= min(concurrency+1, maxUnavailableSeriesLength) || d.totalCount >= maxUnavailableCount
 }
 
 func (c *ImportCounts) addResult(result importResult) {
 	switch {
+	case result.isUnavailable:
+		c.Unavailable++
+	case result.failure != nil && errors.Is(result.failure, ErrOmittedVersions):
+		c.Incomplete++
+	case result.Action == ActionDeleteVersions:
+		c.VersionsDeleted++
+	case result.Action == ActionSuperseded:
+		c.Superseded++
 	case result.Action == ActionUnchanged && result.isResumed:
 		c.Resumed++
 	case result.Action == ActionCreate:
@@ -300,40 +361,35 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		return importResult{}, err
 	case record.Err != nil:
 		return importResult{failure: newInvalidRecordError(&record)}, nil
-	case record.isDestroyed:
-		return importResult{Result: Result{Path: i.Prefix + record.Path, Action: ActionDestroyedLater},
-			sourcePath: record.Path, isResumed: record.isResumed}, nil
 	}
-	write := secretWrite{Importer: i, path: i.Prefix + record.Path, record: &record, action: ActionUnchanged}
-	operation := write.storeValue
-	if record.Value == nil {
-		operation = write.applyDeletion
-	}
-	action, err := retryThrottled(ctx, i.Throttle, i.RetryTimeout, func() (Action, error) { return operation(ctx) })
-	if i.State != nil && err == nil && write.acknowledgedVersion == 0 {
+	write := secretWrite{Importer: i, path: i.Prefix + record.Path, record: &record}
+	last, err := retryThrottled(ctx, i.Throttle, i.RetryTimeout, func() (step, error) { return write.runSteps(ctx) })
+	if i.State != nil && err == nil && write.progress.acknowledgedVersion == 0 {
 		err = i.State.finishedPaths.addPath(write.path)
 	}
-	result := importResult{Result: Result{Path: write.path, Action: action, DroppedMetadata: record.losses},
-		sourcePath: record.Path, isResumed: record.isResumed}
+	result := importResult{
+		Result:     Result{Path: write.path, Action: last.action, DroppedMetadata: record.losses, DeletedVersions: write.deletedVersions},
+		sourcePath: record.Path, isResumed: record.isResumed,
+	}
+	if len(last.versions) > 0 {
+		result.DroppedMetadata = append(result.DroppedMetadata, fmt.Sprintf("the versions %v", last.versions))
+	}
 	if err == nil {
 		return result, nil
 	}
 	result.failure = &RecordError{Line: record.Line, Path: write.path, Cause: err}
-	unreadable, isUnreadable := errors.AsType[*client.UnreadableError](err)
-	if isUnreadable && !write.mayReplaceUnreadable(unreadable.Version) && write.action == ActionUnchanged {
-		result.Action = ActionKeepUnreadable
-		result.failure.Cause = fmt.Errorf("%w; only --overwrite replaces an unreadable secret, and none that the --state file has finished", err)
-		return result, nil
-	}
+	switch _, isUnreadable := errors.AsType[*client.UnreadableError](err); {
+	case isUnreadable && last.action == ActionKeepUnreadable:
 	// Another ring may read this secret, so it is kept. Each write checks the ring itself, so the import continues.
-	if !isUnreadable && errors.Is(err, writerkey.ErrUnknownKey) && write.action == ActionUnchanged {
+	case !isUnreadable && errors.Is(err, writerkey.ErrUnknownKey) && write.progress.action == "":
 		result.Action = ActionKeepUnreadable
 		result.failure.Cause = fmt.Errorf("%w; --overwrite does not replace it: if its key is lost, put the secret again, "+
-			"or destroy it and import with --select PATH --restore-deleted, without --overwrite", err)
-		return result, nil
+			"or destroy it and import with --select PATH --restore-destroyed, without --overwrite", err)
+	case errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrPermissionDenied), errors.Is(err, ErrOmittedVersions):
+	case client.IsTransient(err):
+		result.isUnavailable = true
+	default:
+		return importResult{}, result.failure
 	}
-	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrPermissionDenied) {
-		return result, nil
-	}
-	return importResult{}, result.failure
+	return result, nil
 }

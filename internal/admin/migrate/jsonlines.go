@@ -23,6 +23,8 @@ const (
 	objectName      = "data"
 	versionName     = "version"
 	createdTimeName = "created_time"
+	incarnationName = "incarnation"
+	putTimeName     = "put_time"
 )
 
 // settingNames holds the members of [pathSettings].
@@ -30,7 +32,7 @@ var settingNames = []string{"custom_metadata", "max_versions", "cas_required"}
 
 // memberNames includes what `get --json` and a backup add.
 var memberNames = slices.Concat([]string{pathName, textName, base64Name, objectName, versionName, createdTimeName},
-	settingNames)
+	settingNames, []string{incarnationName, putTimeName})
 
 // escapePattern matches each escape of a JSON string. A match of 6 bytes is an unpaired surrogate.
 var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
@@ -132,6 +134,13 @@ func (r *Record) parseJSON(text []byte) error {
 	// Only --keep-versions needs these two, and it refuses version 0.
 	_ = json.Unmarshal(members[versionName], &r.original.Version)
 	_ = json.Unmarshal(members[createdTimeName], &r.original.CreatedAt)
+	if members[incarnationName] != nil || members[putTimeName] != nil {
+		var origin provenance
+		if json.Unmarshal(text, &origin) != nil {
+			return errors.New("incarnation or put_time is invalid, expected a decimal number in a string, and a time in RFC 3339")
+		}
+		origin.addToMetadata(&r.original)
+	}
 	if r.Value, err = decodeValue(members); err != nil ||
 		!slices.ContainsFunc(settingNames, func(name string) bool { return members[name] != nil }) {
 		return err

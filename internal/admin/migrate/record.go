@@ -27,21 +27,37 @@ type Record struct {
 	Err   error
 	// isExported is true for a line of a backup or of `get --json`, whose path is that of a cluster.
 	isExported bool
-	// isFromChain is true for a record of a backup directory. It has no value if its path isDeleted, or
-	// if its version isDestroyed since.
-	isFromChain, isDeleted, isDestroyed bool
+	// isFromChain is true for a record of a backup directory. It has no value if its path isDeleted.
+	isFromChain, isDeleted bool
+	// isSuperseded is true if the selected backup lacks, or may lack, a later state of the path.
+	isSuperseded bool
+	// savedState is the state of the path in a backup directory, and laterStates holds those in later ones.
+	savedState  observedState
+	laterStates []observedState
 	// isResumed is true if the start position of the import includes the record.
 	isResumed bool
 	// original is zero unless the source numbers its versions.
 	original client.Metadata
 	// earlierVersions is empty unless the import keeps versions. The oldest comes first.
 	earlierVersions []client.Secret
-	settings        client.SettingsChange
+	// history is nil unless a server has listed the versions of the path.
+	history  *sourceHistory
+	settings client.SettingsChange
 	// losses describes the metadata that is not imported.
 	losses []string
 	// fetchValue, if set, completes a record from a server, and leaves Value nil if that has deleted the secret.
 	// It retries while the server is unavailable.
 	fetchValue func(context.Context, *Record) error
+}
+
+// sourceHistory describes the versions of a path below its latest.
+type sourceHistory struct {
+	// servedVersions holds those that the source returns and that a cluster can retain, oldest first.
+	servedVersions []client.Metadata
+	// hasRemovedVersion is true if the source has deleted or destroyed a version.
+	hasRemovedVersion bool
+	// mayOmitVersions is true if the operator accepts that the cluster lacks some of servedVersions.
+	mayOmitVersions bool
 }
 
 func (r *Record) clearValues() {

@@ -39,12 +39,12 @@ func TestDryRunPredictsTheImportAndWritesNothing(t *testing.T) {
 // deletingStore deletes each secret just after it is read.
 type deletingStore struct{ *clienttest.MemoryStore }
 
-func (s deletingStore) Get(ctx context.Context, path string) (client.Secret, error) {
-	secret, err := s.MemoryStore.Get(ctx, path)
+func (s deletingStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
+	secret, history, err := s.MemoryStore.GetWithHistory(ctx, path)
 	if err == nil {
 		err = s.Delete(ctx, path)
 	}
-	return secret, err
+	return secret, history, err
 }
 
 func TestOverwriteKeepsAConcurrentDelete(t *testing.T) {

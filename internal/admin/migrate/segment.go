@@ -28,8 +28,10 @@ const (
 	SegmentCount = placement.RangeCount / rangesPerSegment
 
 	backupFormatName     = "sharevault-backup"
-	segmentFormatVersion = 3
-	segmentSuffix        = ".age"
+	segmentFormatVersion = 4
+	// minSegmentFormatVersion has the times of the exporting host's clock, and no incarnations.
+	minSegmentFormatVersion = 3
+	segmentSuffix           = ".age"
 )
 
 // Invariant: one digest request covers a segment.
@@ -43,7 +45,7 @@ type segmentHeader struct {
 	// ID is random. PreviousID is empty in a full backup.
 	ID         string `json:"id"`
 	PreviousID string `json:"previous_id,omitempty"`
-	// StartedTime precedes the first request for the segment.
+	// StartedTime precedes the first request for the segment. It is the cluster's time, which no single clock decides.
 	StartedTime time.Time `json:"started_time"`
 }
 
@@ -52,6 +54,8 @@ type segmentTrailer struct {
 	RecordCount int    `json:"record_count"`
 	// FinishedTime follows the last read for the segment.
 	FinishedTime time.Time `json:"finished_time"`
+	// UnlistedRanges had no read quorum, so the file may lack changes of theirs. The next increment has those.
+	UnlistedRanges []int `json:"unlisted_ranges,omitempty"`
 }
 
 func getSegmentFile(directory string, segment int, suffix string) string {
@@ -82,8 +86,9 @@ func parseSegmentHeader(line []byte, segment int) (header segmentHeader, err err
 	switch {
 	case json.Unmarshal(line, &header) != nil || header.Format != backupFormatName:
 		return header, errors.New("the first line is not the header of a backup")
-	case header.FormatVersion != segmentFormatVersion || header.ID == "":
-		return header, fmt.Errorf("the format version is %d, expected %d", header.FormatVersion, segmentFormatVersion)
+	case header.FormatVersion < minSegmentFormatVersion || header.FormatVersion > segmentFormatVersion || header.ID == "":
+		return header, fmt.Errorf("the format version is %d, expected %d to %d",
+			header.FormatVersion, minSegmentFormatVersion, segmentFormatVersion)
 	case header.Segment != segment:
 		return header, fmt.Errorf("the file holds segment %d, expected %d", header.Segment, segment)
 	}

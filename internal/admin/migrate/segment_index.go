@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 
+	"filippo.io/age"
+
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 	"github.com/wayward-custody/sharevault/internal/cluster/listing"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -22,14 +24,36 @@ const indexSuffix = ".index"
 type segmentIndex struct {
 	header  segmentHeader
 	commits listing.KnownCommits
-	// unreadableCount counts the paths that the segment has skipped.
-	unreadableCount int
+	indexSummary
+}
+
+// indexSummary tells a later export what only the private key could read in the segment.
+type indexSummary struct {
+	// UnreadableCount counts the paths that the segment has skipped.
+	UnreadableCount int `json:"unreadable_count,omitempty"`
+	// UnlistedRanges is that of the [segmentTrailer].
+	UnlistedRanges []int `json:"unlisted_ranges,omitempty"`
+	// Recipients holds the result of hashRecipients. It is empty in format 3.
+	Recipients []string `json:"recipients,omitempty"`
+}
+
+// hashRecipients returns a sorted set of digests of public keys, from which none can forge a backup.
+func hashRecipients(recipients []age.Recipient) (digests []string, err error) {
+	for _, recipient := range recipients {
+		key, hasText := recipient.(fmt.Stringer)
+		if !hasText {
+			return nil, fmt.Errorf("a recipient has the type %T, expected an age public key", recipient)
+		}
+		digests = append(digests, fmt.Sprintf("%.16x", sha256.Sum256([]byte(key.String()))))
+	}
+	slices.Sort(digests)
+	return slices.Compact(digests), nil
 }
 
 // indexHeader is the first line of an index.
 type indexHeader struct {
 	segmentHeader
-	UnreadableCount int `json:"unreadable_count,omitempty"`
+	indexSummary
 }
 
 type indexBuckets []listing.KnownBucket
@@ -47,7 +71,7 @@ func (i *segmentIndex) encodeIndex() ([]byte, error) {
 			buckets = append(buckets, listing.KnownBucket{Bucket: bucket, Hashes: slices.Compact(hashes)})
 		}
 	}
-	data, err := json.Marshal(indexHeader{i.header, i.unreadableCount})
+	data, err := json.Marshal(indexHeader{i.header, i.indexSummary})
 	data = codec.Append(append(data, '\n'), &buckets)
 	checksum := sha256.Sum256(data)
 	return append(data, checksum[:]...), err
@@ -69,7 +93,7 @@ func loadSegmentIndex(directory string, segment int) (*segmentIndex, error) {
 	if index.header, err = parseSegmentHeader(headerLine, segment); err == nil {
 		var header indexHeader
 		err = errors.Join(json.Unmarshal(headerLine, &header), codec.Decode(encodedBuckets, &buckets))
-		index.unreadableCount = header.UnreadableCount
+		index.indexSummary = header.indexSummary
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)

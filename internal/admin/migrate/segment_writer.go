@@ -85,8 +85,10 @@ func (w *segmentWriter) appendRecord(line []byte) error {
 	return w.buffered.WriteByte('\n')
 }
 
-func (w *segmentWriter) finishSegment(index *segmentIndex) error {
-	trailer := segmentTrailer{Format: backupFormatName, RecordCount: w.recordCount, FinishedTime: time.Now().UTC()}
+func (w *segmentWriter) finishSegment(index *segmentIndex, finishedTime time.Time) error {
+	trailer := segmentTrailer{
+		Format: backupFormatName, RecordCount: w.recordCount, FinishedTime: finishedTime, UnlistedRanges: index.UnlistedRanges,
+	}
 	encodedIndex, err := index.encodeIndex()
 	for _, step := range []func() error{
 		func() error { return json.NewEncoder(w.buffered).Encode(trailer) },

@@ -64,10 +64,20 @@ func (m *pathMatcher) matchPath(path string) (isSelected bool) {
 	return isSelected || len(m.Selection) == 0
 }
 
+// listUnmatched returns the elements of the selection that have matched no path.
+func (m *pathMatcher) listUnmatched() (unmatched Selection) {
+	for index, root := range m.Selection {
+		if !m.isMatched[index] {
+			unmatched = append(unmatched, root)
+		}
+	}
+	return unmatched
+}
+
 // checkMatches returns an error if an element of the selection matched no path.
 func (m *pathMatcher) checkMatches() error {
-	if index := slices.Index(m.isMatched, false); index >= 0 {
-		return fmt.Errorf("--select %q matches no path of the source", m.Selection[index])
+	if unmatched := m.listUnmatched(); len(unmatched) > 0 {
+		return fmt.Errorf("--select %q matches no path of the source", unmatched[0])
 	}
 	return nil
 }

@@ -2,12 +2,9 @@ package migrate
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 
 	"github.com/wayward-custody/sharevault/client"
-	"github.com/wayward-custody/sharevault/internal/core/access"
 )
 
 // ErrDifferentSettings is the cause for a path whose secret is imported, but which has other settings.
@@ -54,44 +51,15 @@ func fillDefaults(change client.SettingsChange) client.SettingsChange {
 	}
 }
 
-// isSatisfied reports whether change leaves settings as they are.
-func isSatisfied(change client.SettingsChange, settings client.Settings) bool {
-	return *cmp.Or(change.MaxVersions, &settings.MaxVersions) == settings.MaxVersions &&
-		*cmp.Or(change.RequiresCAS, &settings.RequiresCAS) == settings.RequiresCAS &&
-		*cmp.Or(change.CustomMetadata, &settings.CustomMetadata) == settings.CustomMetadata
+// applyChange returns settings after change. It keeps their revision and time.
+func applyChange(settings client.Settings, change client.SettingsChange) client.Settings {
+	settings.MaxVersions = *cmp.Or(change.MaxVersions, &settings.MaxVersions)
+	settings.RequiresCAS = *cmp.Or(change.RequiresCAS, &settings.RequiresCAS)
+	settings.CustomMetadata = *cmp.Or(change.CustomMetadata, &settings.CustomMetadata)
+	return settings
 }
 
-// applySettings gives the path the settings of the record. current is what was last read.
-func (w *secretWrite) applySettings(ctx context.Context, current client.Settings) error {
-	change := w.record.settings
-	mayReplace := w.ShouldOverwrite && !w.record.isResumed &&
-		(w.State == nil || !w.State.finishedPaths.mayBeFinished(w.path))
-	switch {
-	case isSatisfied(change, current), !mayReplace && isSatisfied(change, client.Settings{}):
-		return nil
-	case current.Revision > 0 && !mayReplace:
-		return ErrDifferentSettings
-	}
-	if w.action == ActionUnchanged {
-		w.action = ActionConfigure
-	}
-	if w.CheckDryRunWrite != nil {
-		return w.CheckDryRunWrite(w.path, access.Write)
-	}
-	change.ExpectedRevision = &current.Revision
-	err := w.Store.UpdateSettings(ctx, w.path, change)
-	if !errors.Is(err, client.ErrConflict) {
-		return err
-	}
-	// An indeterminate attempt may have applied since the read.
-	history, readErr := w.Store.GetHistory(ctx, w.path)
-	switch {
-	case readErr != nil && !errors.Is(readErr, client.ErrNotFound):
-		return readErr
-	case isSatisfied(change, history.Settings):
-		return nil
-	default:
-		return fmt.Errorf("set the settings, which another client may have changed, "+
-			"or whose lower max_versions needs the right to delete: %w", err)
-	}
+// isSatisfied reports whether change leaves settings as they are.
+func isSatisfied(change client.SettingsChange, settings client.Settings) bool {
+	return applyChange(settings, change) == settings
 }

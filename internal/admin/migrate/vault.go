@@ -51,6 +51,8 @@ type VaultSource struct {
 	mount, directory string
 	mountID          string
 	mountLosses      []string
+	// mountVersionLimit is the mount's max_versions, or 0.
+	mountVersionLimit int
 	// uncheckedCount counts the refused reads of settings, and historyCount the secrets above version 1.
 	uncheckedCount, historyCount atomic.Int64
 	// hasPageLimit is true once a policy has refused vaultPageSize.
@@ -95,7 +97,8 @@ func (s *VaultSource) inspectMount(ctx context.Context) error {
 		return s.readSettings(ctx, s.mount+"config")
 	})
 	if err == nil && settings != nil {
-		s.mountLosses, err = s.checkLosses(settings, "", settings.IsCASRequired)
+		s.mountLosses, err = s.checkLosses(settings.listLosses("", settings.IsCASRequired))
+		s.mountVersionLimit = settings.MaxVersions
 	}
 	if err != nil {
 		return fmt.Errorf("mount %q: %w", s.mount, err)
@@ -229,25 +232,11 @@ func (s *VaultSource) listKeys(ctx context.Context, directory, after string, lim
 
 // readSecret changes record only on success.
 func (s *VaultSource) readSecret(ctx context.Context, record *Record) error {
-	secret, metadata, err := s.readVersion(ctx, record.Path, 0)
-	if err != nil || secret.Value == nil {
-		clear(secret.Value)
-		return err
-	}
-	s.probePath.Store(new(s.mount + "data/" + record.Path))
+	secret, latest, err := s.readVersion(ctx, record.Path, 0)
 	fetched := *record
-	settings, err := s.readSettings(ctx, s.mount+"metadata/"+record.Path)
-	if fetched.Value, fetched.original = secret.Value, secret.Metadata; err == nil {
-		err = s.convertSettings(&fetched, settings, metadata)
-	}
-	switch {
-	case err != nil:
-	case s.options.KeepsVersions && settings == nil:
-		err = fmt.Errorf("%w: --keep-versions needs read on %smetadata/", client.ErrPermissionDenied, s.mount)
-	case s.options.KeepsVersions:
-		fetched.earlierVersions, err = s.readEarlierVersions(ctx, record.Path, secret.Version, settings)
-	case secret.Version > 1:
-		s.historyCount.Add(1)
+	fetched.Value, fetched.original = secret.Value, secret.Metadata
+	if err == nil {
+		err = s.readMetadata(ctx, &fetched, latest)
 	}
 	if err != nil {
 		fetched.clearValues()
@@ -255,4 +244,33 @@ func (s *VaultSource) readSecret(ctx context.Context, record *Record) error {
 	}
 	*record = fetched
 	return nil
+}
+
+// readMetadata completes record, which has the latest version unless that is deleted.
+func (s *VaultSource) readMetadata(ctx context.Context, record *Record, latest versionMetadata) error {
+	if record.Value != nil {
+		s.probePath.Store(new(s.mount + "data/" + record.Path))
+	}
+	settings, err := s.readSettings(ctx, s.mount+"metadata/"+record.Path)
+	if err != nil {
+		return err
+	} else if s.options.KeepsVersions && settings == nil {
+		return fmt.Errorf("%w: --keep-versions needs read on %smetadata/", client.ErrPermissionDenied, s.mount)
+	}
+	var losses []metadataLoss
+	if record.Value != nil {
+		losses = s.convertSettings(record, settings, latest)
+	}
+	if settings != nil {
+		versionLosses, err := s.readHistory(ctx, record, settings)
+		if err != nil {
+			return err
+		}
+		losses = append(losses, versionLosses...)
+	}
+	record.losses, err = s.checkLosses(losses)
+	if err == nil && !s.options.KeepsVersions && record.original.Version > 1 {
+		s.historyCount.Add(1)
+	}
+	return err
 }

@@ -96,6 +96,7 @@ func (c *vaultConnection) sendRequest(
 		return vaultResponse{}, err
 	}
 	request.Header.Set("X-Vault-Token", c.options.Token)
+	request.Header.Set("X-Vault-Request", "true") // A Vault Agent or Proxy may require it.
 	if c.options.Namespace != "" {
 		request.Header.Set("X-Vault-Namespace", c.options.Namespace)
 	}

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -40,26 +41,53 @@ func (s *VaultSource) readVersion(
 	return secret, content.Metadata, err
 }
 
-// readEarlierVersions returns the versions below latestVersion that a cluster can retain, oldest first. It
-// omits one that is deleted, or that is to be deleted, because the copy would outlast that.
-func (s *VaultSource) readEarlierVersions(
-	ctx context.Context, path string, latestVersion uint64, settings *vaultSettings,
-) (versions []client.Secret, err error) {
+// readHistory sets the history of record, and its earlier versions if the import keeps them. It returns what a
+// cluster cannot store of those.
+func (s *VaultSource) readHistory(ctx context.Context, record *Record, settings *vaultSettings) (losses []metadataLoss, err error) {
+	history := &sourceHistory{mayOmitVersions: slices.Contains(s.options.DroppedMetadata, MetadataVersions)}
+	latestVersion := cmp.Or(record.original.Version, settings.CurrentVersion)
+	var excessVersions, expiringVersions []uint64
 	for _, number := range slices.Sorted(maps.Keys(settings.Versions)) {
-		listed := settings.Versions[number]
-		if number == 0 || number >= latestVersion || latestVersion-number >= client.MaxVersionLimit ||
-			listed.IsDestroyed || listed.DeletionTime != "" {
+		if number == 0 || number >= latestVersion {
 			continue
 		}
-		secret, _, err := s.readVersion(ctx, path, number)
-		if err != nil {
-			clearSecrets(append(versions, secret))
-			return nil, fmt.Errorf("version %d: %w", number, err)
-		} else if secret.Value != nil {
-			versions = append(versions, secret)
+		listed, isRetainable := settings.Versions[number], latestVersion-number < client.MaxVersionLimit
+		secret := client.Secret{Metadata: client.Metadata{Version: number, CreatedAt: listed.CreatedTime}}
+		isServed, isCopied := !listed.IsDestroyed && listed.DeletionTime == "", s.options.KeepsVersions && isRetainable && record.Value != nil
+		// A deletion_time may be in the future. Only a read tells that without comparing two clocks.
+		if s.options.KeepsVersions && !listed.IsDestroyed && (isCopied || !isServed) {
+			if secret, _, err = s.readVersion(ctx, record.Path, number); err != nil {
+				clear(secret.Value)
+				return nil, fmt.Errorf("version %d: %w", number, err)
+			}
+			isServed = secret.Value != nil
+		}
+		switch {
+		case !isServed:
+			history.hasRemovedVersion = true
+		case isRetainable:
+			history.servedVersions = append(history.servedVersions, secret.Metadata)
+		case s.options.KeepsVersions:
+			excessVersions = append(excessVersions, number)
+		}
+		if !isServed || !isCopied {
+			clear(secret.Value)
+			continue
+		}
+		record.earlierVersions = append(record.earlierVersions, secret)
+		if listed.DeletionTime != "" {
+			expiringVersions = append(expiringVersions, number)
 		}
 	}
-	return versions, nil
+	if len(expiringVersions) > 0 {
+		losses = append(losses, metadataLoss{MetadataExpiry, fmt.Sprintf("an expiry of the versions %v", expiringVersions)})
+	}
+	if len(excessVersions) > 0 {
+		losses = append(losses, metadataLoss{MetadataVersions,
+			fmt.Sprintf("the versions %v, beyond the latest %d", excessVersions, client.MaxVersionLimit)})
+	}
+	record.history = history
+	return losses, nil
 }
 
 func clearSecrets(secrets []client.Secret) {

@@ -18,12 +18,22 @@ const (
 	MetadataExpiry = "expiry"
 	// MetadataCASRequired refuses a write without check-and-set. That of a path is imported unless it is dropped.
 	MetadataCASRequired = "cas_required"
+	// MetadataCustom is custom metadata that exceeds the limits of [client.NewCustomMetadata].
+	MetadataCustom = "custom_metadata"
+	// MetadataVersions is a max_versions above [client.MaxVersionLimit], or an earlier version that cannot be kept.
+	MetadataVersions = "versions"
 )
+
+// ListMetadataNames returns the valid elements of [VaultOptions.DroppedMetadata].
+func ListMetadataNames() []string {
+	return []string{MetadataExpiry, MetadataCASRequired, MetadataCustom, MetadataVersions}
+}
 
 // vaultSettings is a mount's configuration, or a secret's metadata.
 type vaultSettings struct {
 	IsCASRequired      bool                       `json:"cas_required"`
 	DeleteVersionAfter string                     `json:"delete_version_after"`
+	CurrentVersion     uint64                     `json:"current_version"`
 	MaxVersions        int                        `json:"max_versions"`
 	Versions           map[uint64]versionMetadata `json:"versions"`
 }
@@ -51,54 +61,66 @@ func (s *VaultSource) readSettings(ctx context.Context, path string) (*vaultSett
 	return settings, err
 }
 
-// checkLosses describes the settings that are not imported. It returns an error for those that the operator
-// has not dropped. deletionTime is that of the latest version.
-func (s *VaultSource) checkLosses(
-	settings *vaultSettings, deletionTime string, losesCASRequired bool,
-) (losses []string, err error) {
+// metadataLoss is something that the source has and that is not imported.
+type metadataLoss struct {
+	// name is the element of [VaultOptions.DroppedMetadata] that accepts it.
+	name, description string
+}
+
+// checkLosses is the only way to omit something of a mount or a secret. It returns the descriptions of losses, or an
+// error unless the operator has accepted each.
+func (s *VaultSource) checkLosses(losses []metadataLoss) (descriptions []string, err error) {
 	var missingNames []string
-	addLoss := func(name, description string) {
-		if losses = append(losses, description); !slices.Contains(s.options.DroppedMetadata, name) {
-			missingNames = append(missingNames, name)
+	for _, loss := range losses {
+		descriptions = append(descriptions, loss.description)
+		if !slices.Contains(s.options.DroppedMetadata, loss.name) && !slices.Contains(missingNames, loss.name) {
+			missingNames = append(missingNames, loss.name)
 		}
-	}
-	if deletionTime != "" {
-		addLoss(MetadataExpiry, fmt.Sprintf("an expiry (deletion_time %.40q)", deletionTime))
-	} else if lifetime, _ := time.ParseDuration(settings.DeleteVersionAfter); lifetime > 0 {
-		addLoss(MetadataExpiry, fmt.Sprintf("an expiry of new versions (delete_version_after %v)", lifetime))
-	}
-	if losesCASRequired {
-		addLoss(MetadataCASRequired, MetadataCASRequired)
 	}
 	if len(missingNames) > 0 {
 		return nil, fmt.Errorf("the source has %s, which is not imported; accept that with --drop-metadata %s",
-			strings.Join(losses, " and "), strings.Join(missingNames, ","))
+			strings.Join(descriptions, " and "), strings.Join(missingNames, ","))
 	}
-	return losses, nil
+	return descriptions, nil
 }
 
-// convertSettings sets the settings and the losses of record. settings is nil if they are unknown.
-func (s *VaultSource) convertSettings(record *Record, settings *vaultSettings, latest versionMetadata) (err error) {
+// listLosses returns the settings that are not imported. deletionTime is that of a version that is.
+func (s *vaultSettings) listLosses(deletionTime string, losesCASRequired bool) (losses []metadataLoss) {
+	if deletionTime != "" {
+		losses = append(losses, metadataLoss{MetadataExpiry, fmt.Sprintf("an expiry (deletion_time %.40q)", deletionTime)})
+	} else if lifetime, _ := time.ParseDuration(s.DeleteVersionAfter); lifetime > 0 {
+		losses = append(losses, metadataLoss{MetadataExpiry, fmt.Sprintf("an expiry of new versions (delete_version_after %v)", lifetime)})
+	}
+	if losesCASRequired {
+		losses = append(losses, metadataLoss{MetadataCASRequired, MetadataCASRequired})
+	}
+	return losses
+}
+
+// convertSettings sets the settings of record, and returns the others. settings is nil if they are unknown.
+func (s *VaultSource) convertSettings(record *Record, settings *vaultSettings, latest versionMetadata) []metadataLoss {
 	known := cmp.Or(settings, new(vaultSettings))
 	losesCASRequired := known.IsCASRequired && slices.Contains(s.options.DroppedMetadata, MetadataCASRequired)
-	if record.losses, err = s.checkLosses(known, latest.DeletionTime, losesCASRequired); err != nil {
-		return err
+	losses, limit := known.listLosses(latest.DeletionTime, losesCASRequired), max(known.MaxVersions, 0)
+	// Vault applies the higher of a path's limit and the mount's. In a cluster, that of the path overrides.
+	if limit > 0 && s.mountID != "" {
+		limit = max(limit, s.mountVersionLimit)
 	}
 	if settings != nil {
-		record.settings.MaxVersions = new(min(max(settings.MaxVersions, 0), client.MaxVersionLimit))
+		record.settings.MaxVersions = new(min(limit, client.MaxVersionLimit))
 	}
 	if settings != nil && !losesCASRequired {
 		record.settings.RequiresCAS = &settings.IsCASRequired
 	}
-	if known.MaxVersions > client.MaxVersionLimit {
-		record.losses = append(record.losses, fmt.Sprintf("max_versions above %d", client.MaxVersionLimit))
+	if limit > client.MaxVersionLimit {
+		losses = append(losses, metadataLoss{MetadataVersions, fmt.Sprintf("max_versions above %d", client.MaxVersionLimit)})
 	}
 	if labels, err := client.NewCustomMetadata(latest.CustomMetadata); err == nil {
 		record.settings.CustomMetadata = &labels
 	} else {
-		record.losses = append(record.losses, "custom metadata")
+		losses = append(losses, metadataLoss{MetadataCustom, "custom metadata"})
 	}
-	return nil
+	return losses
 }
 
 // ListWarnings describes the losses of the reads so far that belong to no single path.

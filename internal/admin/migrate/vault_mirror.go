@@ -20,12 +20,31 @@ func (s *VaultSource) NewMirrorSource(store Store, prefix string) Source {
 			return err
 		}
 		matcher := s.options.Selection.newMatcher()
-		return listPaths(ctx, store, prefix+s.directory, s.options.RetryTimeout, func(scanned client.ScannedPath) error {
-			path := strings.TrimPrefix(scanned.Path, prefix)
-			if isListed[hashPath(path)] || !matcher.matchPath(path) || !isInShard(s.options.Shard, path) {
+		// A path whose latest version is deleted may still have a readable one.
+		options := client.ScanOptions{Prefix: prefix + s.directory, IncludesSoftDeleted: true}
+		for {
+			page, err := retryOperation(ctx, s.options.RetryTimeout, func() (client.ScanPage, error) {
+				page, err := store.ScanPaths(ctx, options)
+				if err == nil && len(page.MissingRanges) > 0 {
+					err = errNoReadQuorum
+				}
+				return page, err
+			})
+			if err != nil {
+				return err
+			}
+			for _, scanned := range page.Paths {
+				path := strings.TrimPrefix(scanned.Path, prefix)
+				if isListed[hashPath(path)] || !matcher.matchPath(path) || !isInShard(s.options.Shard, path) {
+					continue
+				}
+				if err := emit(s.newRecord(path)); err != nil {
+					return err
+				}
+			}
+			if options.Start = page.Next; page.Next == "" {
 				return nil
 			}
-			return emit(s.newRecord(path))
-		})
+		}
 	}
 }

@@ -178,9 +178,12 @@ func TestVaultMetadataIsNeverLostSilently(t *testing.T) {
 	require.NoError(t, err)
 	store := new(clienttest.MemoryStore)
 	lines, warnings := listResults(t, Importer{Store: store}, source.ReadRecords), source.ListWarnings()
-	require.Regexp(t, `^create cas\|create custom\|create plain\|create unfit max_versions above 10 custom metadata\|`+
-		`"expiring": .*2099.*--drop-metadata expiry\|"future": .*1h0m0s.*--drop-metadata expiry$`,
+	require.Regexp(t, `^create cas\|create custom\|create plain\|`+
+		`"expiring": .*2099.*--drop-metadata expiry\|"future": .*1h0m0s.*--drop-metadata expiry\|`+
+		`"unfit": .*max_versions above 10 and custom metadata.*--drop-metadata versions,custom_metadata$`,
 		strings.Join(lines, "|"))
+	lines, _ = vault.importSecrets(t, VaultOptions{DroppedMetadata: []string{MetadataVersions, MetadataCustom}})
+	require.Contains(t, lines, "create unfit max_versions above 10 custom metadata")
 	require.Contains(t, describePath(t, store, "cas"), "0 true map[] 1=")
 	require.Contains(t, describePath(t, store, "custom"), "0 false map[owner:a] 1=")
 	vault.paths = vault.paths[:len(vault.paths)-1]

@@ -105,12 +105,21 @@ func TestDestroyThatALaterPutHidesIsNotUndone(t *testing.T) {
 	require.Equal(t, "repaired=1", c.describeRestore(ChainOptions{AsOf: first}))
 }
 
-func TestDestructionsCombine(t *testing.T) {
-	first, second := destruction{3, []uint64{1, 2}}, destruction{6, []uint64{2, 4}}
-	for _, combined := range []destruction{first.addDestruction(second), second.addDestruction(first)} {
-		require.Equal(t, destruction{6, []uint64{2, 4}}, combined)
+func TestDestructionsOfAllLaterBackupsCount(t *testing.T) {
+	first := observedState{latestVersion: 7, destruction: destruction{DestroyedVersion: 3, KeptVersions: []uint64{1, 2}}}
+	second := observedState{latestVersion: 7, destruction: destruction{DestroyedVersion: 6, KeptVersions: []uint64{2, 4}}}
+	listIntactVersions := func(states ...observedState) (versions []uint64) {
+		for version := uint64(1); version <= 7; version++ {
+			d := decision{record: &Record{Value: []byte("1"), isExported: true, original: client.Metadata{Version: version}}}
+			if d.judgeRecord(states...) == verdictIntact {
+				versions = append(versions, version)
+			}
+		}
+		return versions
 	}
-	require.Equal(t, first, destruction{}.addDestruction(first))
+	require.Equal(t, []uint64{2, 4, 7}, listIntactVersions(first, second))
+	require.Equal(t, []uint64{2, 4, 7}, listIntactVersions(second, first))
+	require.Equal(t, []uint64{1, 2, 4, 5, 6, 7}, listIntactVersions(observedState{}, first))
 }
 
 // interruptedStore loses the reply to each imported put, and refuses all after the first remainingCount.

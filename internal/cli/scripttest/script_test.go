@@ -64,6 +64,11 @@ func runScripts(t *testing.T, scriptDirectory string) {
 				return err
 			}
 			environment.Defer(releaseCPUs)
+			docsDirectory, err := filepath.Abs("../../../docs")
+			if err != nil {
+				return err
+			}
+			environment.Setenv("DOCS_DIRECTORY", docsDirectory)
 			directory := filepath.Join(environment.WorkDir, "cluster")
 			environment.Setenv("SHAREVAULT_DIR", directory)
 			environment.Defer(func() { stopCluster(t, directory) })

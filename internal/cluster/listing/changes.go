@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -43,11 +44,26 @@ type BucketChanges struct {
 	Paths  []ChangedPath
 }
 
-// FindChangedBuckets returns the buckets of ranges in which a member of a read quorum differs from
-// known, in ascending order. ranges has at most [MaxDigestRangeCount] elements.
+// DigestComparison is the result of [Lister.FindChangedBuckets].
+type DigestComparison struct {
+	// Buckets is in ascending order.
+	Buckets []uint16
+	// ClockOffset converts the caller's clock to the time of the cluster. See [estimateClockOffset].
+	ClockOffset time.Duration
+}
+
+// timedDigestReply has the smallest difference of the node's clock from the caller's that the call proves.
+type timedDigestReply struct {
+	DigestReply
+	clockOffset time.Duration
+}
+
+// FindChangedBuckets returns the buckets of ranges in which a member of a read quorum differs from known. ranges has
+// at most [MaxDigestRangeCount] elements. missingRanges, unless it is nil, receives the ranges without a read quorum,
+// which then fail no call, and for which the result may be incomplete.
 func (l *Lister) FindChangedBuckets(
-	ctx context.Context, ranges []placement.RangeIndex, known KnownCommits,
-) ([]uint16, error) {
+	ctx context.Context, ranges []placement.RangeIndex, known KnownCommits, missingRanges *RangeSet,
+) (DigestComparison, error) {
 	request := DigestRequest{Ranges: ranges, Salt: rand.Uint64()}
 	isRequested := func(bucket uint16) bool { return slices.Contains(ranges, getBucketRange(bucket)) }
 	for bucket, hashes := range known {
@@ -55,27 +71,45 @@ func (l *Lister) FindChangedBuckets(
 			request.Digests = append(request.Digests, BucketDigest{bucket, digestCommits(request.Salt, hashes)})
 		}
 	}
-	call := quorumCall[*DigestReply]{Lister: l, ranges: ranges}
-	call.callNode = func(ctx context.Context, node placement.NodeID) (*DigestReply, *RangeSet, error) {
-		reply := new(DigestReply)
-		if err := l.Call(ctx, node, &request, reply); err != nil {
+	call := quorumCall[*timedDigestReply]{Lister: l, ranges: ranges, missingRanges: missingRanges}
+	call.callNode = func(ctx context.Context, node placement.NodeID) (*timedDigestReply, *RangeSet, error) {
+		reply, sentAt := new(timedDigestReply), time.Now()
+		if err := l.Call(ctx, node, &request, &reply.DigestReply); err != nil {
 			return nil, nil, err
 		}
+		wallTime := time.UnixMicro(int64(reply.WallTime))
+		reply.clockOffset = min(max(0, wallTime.Sub(time.Now())), wallTime.Add(time.Microsecond).Sub(sentAt))
 		return reply, &reply.Ranges, cmp.Or(l.checkMapVersion(node, reply.MapVersion), checkServesRanges(&reply.Ranges))
 	}
 	replies, err := call.collectReplies(ctx)
 	if err != nil {
-		return nil, err
+		return DigestComparison{}, err
 	}
-	buckets := map[uint16]bool{}
-	for _, reply := range replies {
+	buckets, siteOffsets := map[uint16]bool{}, map[int][]time.Duration{}
+	for node, reply := range replies {
+		site := l.Map.GetSite(node.Group)
+		siteOffsets[site] = append(siteOffsets[site], reply.clockOffset)
 		for _, bucket := range reply.Buckets {
 			if isRequested(bucket) {
 				buckets[bucket] = true
 			}
 		}
 	}
-	return slices.Sorted(maps.Keys(buckets)), nil
+	return DigestComparison{slices.Sorted(maps.Keys(buckets)), estimateClockOffset(siteOffsets)}, nil
+}
+
+// estimateClockOffset returns the median of the caller's own offset, 0, and the median offset of each site. A read
+// quorum has two sites, so if only the caller, one node or one site is wrong, the result is between two right clocks.
+func estimateClockOffset(siteOffsets map[int][]time.Duration) time.Duration {
+	getMedian := func(offsets []time.Duration) time.Duration {
+		slices.Sort(offsets)
+		return offsets[(len(offsets)-1)/2]
+	}
+	votes := []time.Duration{0}
+	for _, offsets := range siteOffsets {
+		votes = append(votes, getMedian(offsets))
+	}
+	return getMedian(votes)
 }
 
 // checkServesRanges rejects the reply of a node that serves no range yet, so that the node is asked again.
@@ -88,7 +122,10 @@ func checkServesRanges(ranges *RangeSet) error {
 
 // CompareBuckets returns the changes of the first elements of buckets, and of at least one. They include
 // each path with a write that was acknowledged or read before the call, unless known covers it.
-func (l *Lister) CompareBuckets(ctx context.Context, buckets []uint16, known KnownCommits) ([]BucketChanges, error) {
+// missingRanges is that of [Lister.FindChangedBuckets].
+func (l *Lister) CompareBuckets(
+	ctx context.Context, buckets []uint16, known KnownCommits, missingRanges *RangeSet,
+) ([]BucketChanges, error) {
 	var request CommitsRequest
 	rangeIndex, hashCount := getBucketRange(buckets[0]), 0
 	for _, bucket := range buckets {
@@ -98,7 +135,7 @@ func (l *Lister) CompareBuckets(ctx context.Context, buckets []uint16, known Kno
 		request.Buckets = append(request.Buckets, KnownBucket{bucket, known[bucket]})
 		hashCount += len(known[bucket])
 	}
-	call := quorumCall[*CommitsReply]{Lister: l, ranges: []placement.RangeIndex{rangeIndex}}
+	call := quorumCall[*CommitsReply]{Lister: l, ranges: []placement.RangeIndex{rangeIndex}, missingRanges: missingRanges}
 	call.callNode = func(ctx context.Context, node placement.NodeID) (*CommitsReply, *RangeSet, error) {
 		reply := new(CommitsReply)
 		if err := l.Call(ctx, node, &request, reply); err != nil {

@@ -79,6 +79,8 @@ type DigestReply struct {
 	Ranges RangeSet
 	// Buckets differ from their digests, or have an unfinished proposal.
 	Buckets []uint16
+	// WallTime is the node's clock, in microseconds since 1970.
+	WallTime uint64
 }
 
 // Code implements [codec.Message].
@@ -86,6 +88,7 @@ func (m *DigestReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapVersion)
 	c.Array(m.Ranges[:])
 	codec.List(c, &m.Buckets, func(bucket *uint16, c *codec.Codec) { codec.Uint(c, bucket) })
+	codec.Uint(c, &m.WallTime)
 }
 
 // KnownBucket holds the hashes of the commits that a client knows in one bucket, in ascending order.

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -24,7 +25,7 @@ type CommitSource interface {
 
 // HandleDigests answers request from memory.
 func (s *Service) HandleDigests(source CommitSource, request *DigestRequest) *DigestReply {
-	reply := &DigestReply{MapVersion: s.getMapVersion(), Ranges: s.GetRanges()}
+	reply := &DigestReply{MapVersion: s.getMapVersion(), Ranges: s.GetRanges(), WallTime: uint64(time.Now().UnixMicro())}
 	expected := make(map[uint16]uint64, len(request.Digests))
 	for _, digest := range request.Digests {
 		expected[digest.Bucket] = digest.Digest
@@ -80,7 +81,7 @@ func (s *Service) HandleCommits(source CommitSource, request *CommitsRequest) (*
 // mayHaveContent is false for a record that only fences have created, as a lying node can in any number.
 func mayHaveContent(record *register.Record) bool {
 	isWritten := func(proposal *register.Proposal) bool {
-		return proposal.State.Version != 0 || proposal.State.Settings.Revision != 0
+		return proposal.State.Version != 0 || proposal.State.Settings.Revision != 0 || proposal.State.DestroyedAt != 0
 	}
 	return isWritten(&record.Committed) || isWritten(record.GetLatest()) || record.IsAbstaining()
 }

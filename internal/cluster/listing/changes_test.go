@@ -39,7 +39,7 @@ func compareBucket(
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		bucket := binary.BigEndian.Uint16(key[:])
-		changes, err = lister.CompareBuckets(ctx, []uint16{bucket}, KnownCommits{bucket: knownHashes})
+		changes, err = lister.CompareBuckets(ctx, []uint16{bucket}, KnownCommits{bucket: knownHashes}, nil)
 	})
 	return changes, err
 }
