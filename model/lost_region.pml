@@ -1,20 +1,25 @@
 /*
  * The votes of one key range that loses two groups for good. A node stands for a group. Version 0 has the primary
- * groups 0 to 3. Version 1 removes 0 and 1, and replaces 0 by 4. Version 2 replaces 1 by 5. The lost groups install
- * no map and donate nothing, but their votes under version 0 may arrive at any time. Groups 2 and 3 may also vote
- * as the pair of a suspension under version 0. Ballot 1 is in its accept phase, and ballot 2 in its prepare phase.
+ * groups 0 to 3. Version 1 removes 0 and 1, and replaces 0 by 4. Version 2 replaces 1 by 5. The lost groups donate
+ * nothing, but their votes under version 0 may arrive at any time. They may run again, and fetch a map that removes
+ * them before it moves this range, so that the range keeps version 0. Two groups, PAIR, may also vote as the pair of a
+ * suspension under version 0. Ballot 1 is in its accept phase, and ballot 2 in its prepare phase.
  *
  * A client sees a proposal only after a write quorum or a pair has accepted it. Assertions:
  *   1. If both ballots have such a quorum, a promise for ballot 2 reported ballot 1.
- *   2. If ballot 1 has one, every read quorum of the remaining groups reports its proposal, in every version.
+ *   2. If ballot 1 has one, every read quorum reports its proposal, in every version. It may include a lost group
+ *      that has fetched its removal.
  *   3. If ballot 2 has one, every such read quorum reports its promise.
  *
+ * configuration: -DPAIR=12
+ * configuration: -DPAIR=6
  * seeded-bug: ONE_DONOR the first target merges only one of the two survivors
  * seeded-bug: DONOR_WITH_OLD_MAP a donor need not have installed the new map
  * seeded-bug: MERGE_WITHOUT_PROMISES a donor's promises are not merged
  * seeded-bug: SKIP_INHERITANCE a target votes as soon as it has the map
  * seeded-bug: SUSPENDED_SURVIVORS the lost groups were the pair, which rebalance refuses without consent
- * seeded-bug: LOST_GROUPS_ANSWER a limit: the lost groups answer a reader with the first map
+ * seeded-bug: REMOVED_GROUP_VOTES a group still votes once it holds the map that removes it
+ * seeded-bug: LOST_GROUPS_ANSWER a limit: lost groups that cannot fetch that map answer a reader with the first one
  */
 #define BIT(index) (1 << (index))
 #define CONTAINS(set, index) (((set) & BIT(index)) != 0)
@@ -30,13 +35,19 @@
 
 #ifdef SUSPENDED_SURVIVORS
 #define PAIR LOST
-#else
+#endif
+#ifndef PAIR
 #define PAIR SURVIVORS
 #endif
 #ifdef LOST_GROUPS_ANSWER
 #define SILENT 0
 #else
-#define SILENT LOST
+#define SILENT (LOST & ~informed)
+#endif
+#ifdef REMOVED_GROUP_VOTES
+#define FENCED 0
+#else
+#define FENCED informed
 #endif
 /* IsDonorQuorum */
 #ifdef ONE_DONOR
@@ -55,12 +66,12 @@
 #define HAS_INHERITED(n) (n < 4 || CONTAINS(inherited, n))
 #endif
 #define IS_PRIMARY(n) CONTAINS(PRIMARIES(version[n]), n)
-#define IS_VOTER(n) (IS_PRIMARY(n) && HAS_INHERITED(n))
+#define IS_VOTER(n) (IS_PRIMARY(n) && HAS_INHERITED(n) && !CONTAINS(FENCED, n))
 #define IS_QUORUM(votes, v) (SIZE(votes) >= WRITE_QUORUM || v == 0 && (votes & PAIR) == PAIR)
 
 byte published_version, version[NODE_COUNT];
-/* Sets of nodes. copied holds those whose proposal is no vote. */
-byte inherited, accepted, copied, promised, donors[NODE_COUNT];
+/* Sets of nodes. informed holds the lost groups that have their removal, and copied those whose proposal is no vote. */
+byte informed, inherited, accepted, copied, promised, donors[NODE_COUNT];
 /* The votes that a proposer may have counted. Only promises that do not report ballot 1 are collected. */
 byte accept_votes[VERSION_COUNT], prepare_votes[VERSION_COUNT];
 bit is_accepted, is_prepared;
@@ -103,6 +114,7 @@ active proctype run_votes() {
 		if
 		:: d_step { n == 0 && (published_version == 0 || published_version == 1 && HAS_INHERITED(4)) -> published_version++ }
 		:: d_step { !CONTAINS(LOST, n) && version[n] < published_version -> version[n]++ }
+		:: d_step { CONTAINS(LOST & ~informed, n) && published_version > 0 -> informed = informed | BIT(n) }
 		:: d_step { IS_VOTER(n) && !CONTAINS(promised, n) -> accepted = accepted | BIT(n); copied = copied & ~BIT(n) }
 		:: d_step { IS_VOTER(n) && !CONTAINS(promised, n) -> promised = promised | BIT(n) }
 		:: IS_PRIMARY(n) && !HAS_INHERITED(n) ->

@@ -28,7 +28,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} does not serve."}
       - alert: SharevaultStripesUndecodable
-        expr: max by (site, group) (sharevault_group_undecodable_stripes) > 0
+        expr: >-
+          max by (site, group) (sharevault_group_undecodable_stripes) > 0
+          or max by (site, group) (sharevault_group_undecodable_retained_stripes) > 0
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} in {{ $labels.site }} has stripes beyond local repair."}
@@ -166,10 +168,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Message logs accumulate on nodes or gateways."}
       - alert: SharevaultDisksSlow
-        expr: count by (site) (max by (site, group, rack) (sharevault_node_sync_seconds) >= 1.5)
+        expr: count by (site) (max by (site, group, rack) (sharevault_node_sync_seconds) >= 0.8)
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Nodes in {{ $labels.site }} need over 1.5 s for a sync."}
+        annotations: {summary: "Nodes in {{ $labels.site }} need over 0.8 s for a sync."}
       - alert: SharevaultMapServerDown
         expr: max by (server) (sharevault_map_server_up) == 0
         for: 10m

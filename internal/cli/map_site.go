@@ -7,11 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
 )
 
 func newMapSetSiteCommand() *cobra.Command {
 	var flags clientFlags
 	var corrected placement.Site
+	var exceedsRegionLimit bool
 	command := &cobra.Command{
 		Use:   "set-site SITE",
 		Short: "Correct the name or the region of one site",
@@ -28,7 +30,11 @@ func newMapSetSiteCommand() *cobra.Command {
 				}
 				site := next.Sites[index]
 				site.Name, site.Region = cmp.Or(corrected.Name, site.Name), cmp.Or(corrected.Region, site.Region)
+				hadEnoughRegions := next.CheckRegions() == nil
 				err := next.SetSite(index, site)
+				if err == nil && hadEnoughRegions && !exceedsRegionLimit {
+					err = rebalance.CheckRegionLimit(next)
+				}
 				advice = next.DescribeRegionProblems()
 				return err
 			})
@@ -41,6 +47,12 @@ func newMapSetSiteCommand() *cobra.Command {
 	flags.addFlags(command)
 	command.Flags().StringVar(&corrected.Name, "name", "", "new name of the site")
 	command.Flags().StringVar(&corrected.Region, "region", "", "region in which the site is")
+	addRegionLimitFlag(command, &exceedsRegionLimit)
 	command.MarkFlagsOneRequired("name", "region")
 	return command
+}
+
+func addRegionLimitFlag(command *cobra.Command, exceedsRegionLimit *bool) {
+	command.Flags().BoolVar(exceedsRegionLimit, "exceed-region-limit", false,
+		"continue although one region then holds 3 or 4 stripes, so that its loss destroys secrets")
 }

@@ -24,8 +24,8 @@ func newNodeForceRecoveryCommand() *cobra.Command {
 		Short: "Let restarted groups serve without groups or disks that are permanently lost",
 		Long: "Finish the group recoveries that `sharevault status` reports as blocked, and wait until those groups serve.\n\n" +
 			"That can return secrets to older versions, permanently. Without --accept-data-loss, the command only\n" +
-			"states the risk: with one absent group, it arises if two other sites have restored or lost their\n" +
-			"disks. The order does not apply to a later restart.",
+			"states the risk, which depends on the absent groups and on any failover. The order does not apply to\n" +
+			"a later restart.",
 		Example: "  sharevault node force-recovery --without-group 3 --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -87,7 +87,8 @@ func newRebalanceCommand() *cobra.Command {
 	lost.addFlags(command, "lost", "remove %s, whose data is gone")
 	command.Flags().BoolVar(&options.IsForced, "force", false, "remove a lost group even if it is serving, or drain although one region then holds 3 stripes")
 	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false,
-		"remove a lost group while others are down or catching up, although secrets can then return to older versions")
+		"remove a lost group while others are down, catching up or suspended, although secrets can then return to older versions")
+	addRegionLimitFlag(command, &options.ExceedsRegionLimit)
 	command.Flags().BoolVar(&options.MeasuresRoundTrips, "measure", false,
 		"let the nodes measure the round trips between the sites, and place key ranges by them")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")

@@ -95,6 +95,9 @@ func formatRebuildReport(report *rebuild.Report) string {
 	if report.LostVersionCount > 0 {
 		fmt.Fprintf(&text, "%d old versions have too few items left, and stay unreadable\n", report.LostVersionCount)
 	}
+	for _, lost := range report.LostVersions {
+		fmt.Fprintf(&text, "version %d of %q is lost; `status` fails until it is destroyed or expires\n", lost.Version, lost.Path)
+	}
 	if len(report.UnavailableGroups) > 0 {
 		fmt.Fprintf(&text, "groups %v have fewer than 7 caught-up nodes\n", report.UnavailableGroups)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
 	"github.com/wayward-custody/sharevault/internal/server/status"
@@ -18,6 +19,10 @@ func describeRollbackRisk(gap catchup.EvidenceGap) error {
 		"only the groups %v may have a write", gap.AbsentGroups)
 	if gap.LacksDisks {
 		condition = "too few disks remain to prove that no write is lost"
+		if len(gap.AbsentGroups) > 0 {
+			condition = fmt.Sprintf("without the groups %v, %s: they may be the only ones with an acknowledged "+
+				"write or delete, and should be started if their disks are intact", gap.AbsentGroups, condition)
+		}
 	}
 	return fmt.Errorf("%w: %s, so this needs --accept-data-loss", mapsync.ErrRollbackRisk, condition)
 }
@@ -26,14 +31,19 @@ func describeRollbackRisk(gap catchup.EvidenceGap) error {
 // reachable members to end the wait. Empty replacements would end it, as a forced recovery does.
 func checkAwaitedDisk(report *status.Report, node placement.NodeID) error {
 	answerCount := countMembers(node.Group, func(member placement.NodeID) bool { return report.FindNode(member) != nil })
+	var waiting []placement.GroupID
+	var combined catchup.EvidenceGap // The consent covers every recovery, so the prompt states the worst risk.
 	for _, group := range report.Groups {
-		gap := group.GetRecoveryGap()
-		if answerCount < placement.MinActiveMemberCount-1 && slices.Contains(gap.AbsentGroups, node.Group) {
-			return fmt.Errorf("the recovery of group %d waits for the disks of group %d: %w",
-				group.ID, node.Group, describeRollbackRisk(gap))
+		if gap := group.GetRecoveryGap(); slices.Contains(gap.AbsentGroups, node.Group) {
+			waiting = append(waiting, group.ID)
+			combined.AddGap(gap)
 		}
 	}
-	return nil
+	if len(waiting) == 0 || answerCount >= suspension.CurrentMemberCount {
+		return nil
+	}
+	return fmt.Errorf("the recovery of the groups %v waits for the disks of group %d: %w",
+		waiting, node.Group, describeRollbackRisk(combined))
 }
 
 // checkNewDisks treats the group of r.Node as lost if the replacement can leave it too few intact disks for any
@@ -53,15 +63,7 @@ func (r Replacement) checkNewDisks(clusterMap *placement.Map, report *status.Rep
 	if newDiskCount <= placement.GroupSize-placement.MinActiveMemberCount {
 		return nil
 	}
-	isCurrent := func(node placement.NodeID) bool {
-		return isCaughtUp(node) && !report.FindNode(node).Suspension.State.IsSuspended(clusterMap, node.Group)
-	}
-	caughtUpCounts := make([]int, len(clusterMap.Groups))
-	for group := range caughtUpCounts {
-		caughtUpCounts[group] = countMembers(placement.GroupID(group), isCurrent)
-	}
-	countCaughtUp := func(group placement.GroupID) int { return caughtUpCounts[group] }
-	if err := rebalance.CheckGroupLoss(clusterMap, []placement.GroupID{r.Node.Group}, countCaughtUp); err != nil {
+	if err := rebalance.CheckGroupLoss(clusterMap, []placement.GroupID{r.Node.Group}, report.GetMember); err != nil {
 		return fmt.Errorf("group %d may then have %d empty disks: %w", r.Node.Group, newDiskCount, err)
 	}
 	return nil

@@ -18,7 +18,8 @@ import (
 //   - A publication is acknowledged by a quorum. If the other nodes are none, the base has every such change.
 //   - A move takes effect when the new group inherits the votes of 7 members in each of 3 previous groups, which
 //     have installed it. If 2 of the 4 groups have quorumMemberCount supporters, no omitted move has done so.
-//     The previous groups then have every vote, and the holders of such a move may revert it.
+//     The previous groups then have every vote, and the holders of such a move may revert it. The exception is an
+//     omitted map that removes both of those groups, after which the other two suffice; see [canReplaceSupporters].
 const supportingGroupCount = placement.StripeCount - placement.WriteGroupCount + 1
 
 var (
@@ -119,14 +120,17 @@ func checkSupporters(base *placement.Map, isSupporter func(placement.NodeID) boo
 	}
 	if !isWaived {
 		return fmt.Errorf("%w: the groups %v may have a change of the map that version %d lacks; "+
-			"start them and repeat, or name them in --without-group to discard such a change",
+			"start them and repeat, or name them in --without-group to discard such a change, "+
+			"and with it the later writes if it declared groups lost that now answer",
 			ErrTooFewSupporters, omittedGroups, base.Version)
 	}
 	isSupporting := func(group placement.GroupID) bool { return supporters.memberCounts[group] >= quorumMemberCount }
 	for index := range placement.RangeIndex(len(base.Ranges)) {
 		for _, primaries := range base.ListVotingGroups(index) {
 			unsupported := slices.DeleteFunc(primaries[:], isSupporting)
-			if placement.StripeCount-len(unsupported) < supportingGroupCount && !waiver.AcceptsDataLoss {
+			supportingCount := placement.StripeCount - len(unsupported)
+			if !waiver.AcceptsDataLoss && (supportingCount < supportingGroupCount ||
+				supportingCount == supportingGroupCount && canReplaceSupporters(base, unsupported, isSupporting)) {
 				return fmt.Errorf("%w: the groups %v may have moved key range %d after version %d; "+
 					"start them and repeat, or add --accept-data-loss",
 					ErrRollbackRisk, unsupported, index, base.Version)
@@ -134,4 +138,18 @@ func checkSupporters(base *placement.Map, isSupporter func(placement.NodeID) boo
 		}
 	}
 	return nil
+}
+
+// canReplaceSupporters reports whether a group of base without supporters can have inherited a key range from donors
+// alone, under an omitted map that removed the other two primary groups. It needs a further site, within the region limit.
+func canReplaceSupporters(base *placement.Map, donors []placement.GroupID, isSupporting func(placement.GroupID) bool) bool {
+	for target := range placement.GroupID(len(base.Groups)) {
+		isInSite := func(donor placement.GroupID) bool { return base.GetSite(donor) == base.GetSite(target) }
+		isInOtherRegion := func(donor placement.GroupID) bool { return base.GetRegion(donor) != base.GetRegion(target) }
+		if !base.IsRemoved(target) && !isSupporting(target) && !slices.ContainsFunc(donors, isInSite) &&
+			(slices.ContainsFunc(donors, isInOtherRegion) || !base.ExceedsRegionLimit(len(donors)+1)) {
+			return true
+		}
+	}
+	return false
 }

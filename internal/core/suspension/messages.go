@@ -83,6 +83,8 @@ type Status struct {
 	// Life identifies the node's process.
 	Life       uint64
 	MapVersion uint64
+	// InheritedVersion is that of [Member].
+	InheritedVersion uint64
 	// IsReady is true if the node has caught up, and IsRequired until each RequiredMilliseconds has passed.
 	IsReady, IsRequired bool
 }
@@ -92,6 +94,7 @@ func (m *Status) Code(c *codec.Codec) {
 	m.Replica.Code(c)
 	codec.Uint(c, &m.Life)
 	codec.Uint(c, &m.MapVersion)
+	codec.Uint(c, &m.InheritedVersion)
 	c.Flags(&m.IsReady, &m.IsRequired)
 }
 

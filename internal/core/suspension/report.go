@@ -137,40 +137,48 @@ func (e *Evidence) PermitsRead(primaries [placement.StripeCount]placement.GroupI
 	if !e.IsArmed() {
 		return voters.IsStrictReadQuorum()
 	}
-	var answered, unarmed, active placement.StripeSet
-	var armedGroups [placement.StripeCount]*groupReports
+	return e.findHolders(primaries, voters).CountFewest() > 0
+}
+
+// selectAnswered returns the stripes that have the members of a strict read quorum.
+func selectAnswered(voters placement.VoterSet) (answered placement.StripeSet) {
 	for stripe, members := range voters {
-		if members.Count() < placement.AcceptMemberCount {
+		if members.Count() >= placement.AcceptMemberCount {
+			answered |= 1 << stripe
+		}
+	}
+	return answered
+}
+
+// findHolders returns the groups with 4 of voters. It examines the reports only as far as they decide whether
+// [Holders.CountFewest] is 0.
+func (e *Evidence) findHolders(primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet) Holders {
+	answered := selectAnswered(voters)
+	if answered.Count() != placement.AcceptGroupCount {
+		return Holders{Groups: answered, MaybeSuspended: answered} // Three groups intersect each pair.
+	}
+	var unarmed, active placement.StripeSet
+	for stripe, members := range voters {
+		if !answered.Contains(stripe) {
 			continue
 		}
-		answered |= 1 << stripe
-		reports := e.findGroup(primaries[stripe])
-		if reports == nil || reports.hasQuorum(members, func(report *Report) bool { return !report.IsArmed() }) {
+		switch reports := e.findGroup(primaries[stripe]); {
+		case reports == nil || reports.hasQuorum(members, func(report *Report) bool { return !report.IsArmed() }):
 			unarmed |= 1 << stripe
-		} else {
-			armedGroups[stripe] = reports
-		}
-	}
-	// Three groups intersect each pair. No suspension opens before all groups are armed.
-	if answered.Count() != placement.AcceptGroupCount || unarmed == answered {
-		return answered.Count() >= placement.AcceptGroupCount
-	}
-	for stripe, reports := range armedGroups {
-		if reports == nil {
-			continue
-		}
-		if e.hasCurrentQuorum(reports, voters[stripe]) {
-			return true
-		}
-		// A suspension closes only after 8 members of one group of the pair have left it.
-		if reports.hasQuorum(voters[stripe], func(report *Report) bool {
+		case e.hasCurrentQuorum(reports, members):
+			return Holders{Groups: answered, MaybeSuspended: answered &^ (1 << stripe)}
+		case reports.hasQuorum(members, func(report *Report) bool {
 			pair, _ := report.GetPair()
 			return pair.Term != 0 && pair.Suspended&answered == 0
-		}) {
+		}):
 			active |= 1 << stripe
 		}
 	}
-	return active == answered
+	// No suspension opens before all groups are armed. One closes only after 8 members of a group of the pair have left it.
+	if unarmed == answered || active == answered {
+		return Holders{Groups: answered}
+	}
+	return Holders{Groups: answered, MaybeSuspended: answered}
 }
 
 // SelectUnarmedVoters returns those of voters that may count toward a read quorum that is not strict, which can

@@ -8,9 +8,9 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
-// minCoveringCount members of a group include 3 of any 7 that acknowledged a write, and so 2 honest
-// witnesses. They can miss the 4 members of an accept quorum.
-const minCoveringCount = placement.MinActiveMemberCount - 1
+// minCoveringCount members of a group have each write that it acknowledged. They can miss the 4 members of an
+// accept quorum.
+const minCoveringCount = suspension.CurrentMemberCount
 
 // groupEvidence is what a recovery obtained from the members of one group.
 type groupEvidence struct {
@@ -79,28 +79,25 @@ func getFinishedJoinVersion(clusterMap *placement.Map, index placement.RangeInde
 
 // findRangeGap returns what evidence, which is indexed by group, lacks for one set of primary groups of a key range.
 //
-// An acknowledged write is in 3 of the 4 groups, so 2 current groups have it. A group that has restarted
-// may have been rolled back, so with fewer current groups the recovery must hear all 4. A proposal that is
-// only chosen is on 4 members of 2 groups. That takes 3 groups with 7 complete disks, or all that exist.
-// Those must also store the generation, so a group with full disks can only be the fourth.
-// The write of a pair is only in those 2 groups, so one of the current or covering groups must be outside suspended.
+// The current groups suffice if one of them holds each acknowledged write. A group that has restarted may have been
+// rolled back, so otherwise the recovery must hear all 4. A proposal that is only chosen is on 4 members of 2 groups.
+// That takes 3 groups with 7 complete disks, or all that exist. Those must also store the generation, so a group with
+// full disks can only be the fourth.
 func findRangeGap(
 	clusterMap *placement.Map, index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID,
 	suspended placement.StripeSet, evidence []groupEvidence,
 ) EvidenceGap {
 	var gap EvidenceGap
-	var currentCount, completeCount, coveringCount, heardCount int
-	var hasCurrentPairGroup, hasCoveringPairGroup bool
+	var completeCount, heardCount int
+	current, covering := suspension.Holders{MaybeSuspended: suspended}, suspension.Holders{MaybeSuspended: suspended}
 	for stripe, group := range primaries {
 		donors := &evidence[group]
 		diskCount := donors.countCompleteDisks()
 		if donors.isCurrent(getFinishedJoinVersion(clusterMap, index, group)) {
-			currentCount++
-			hasCurrentPairGroup = hasCurrentPairGroup || !suspended.Contains(stripe)
+			current.Groups |= 1 << stripe
 		}
 		if diskCount >= minCoveringCount {
-			coveringCount++
-			hasCoveringPairGroup = hasCoveringPairGroup || !suspended.Contains(stripe)
+			covering.Groups |= 1 << stripe
 		}
 		if diskCount >= minCoveringCount || donors.hasLostDisks() {
 			heardCount++
@@ -111,13 +108,12 @@ func findRangeGap(
 			gap.AbsentGroups = append(gap.AbsentGroups, group)
 		}
 	}
-	isFresh := currentCount >= placement.AcceptGroupCount && hasCurrentPairGroup ||
-		heardCount == placement.StripeCount && hasCoveringPairGroup
+	isFresh := current.CountFewest() > 0 || heardCount == placement.StripeCount && covering.CountFewest() > 0
 	if completeCount >= placement.WriteGroupCount && isFresh {
 		return EvidenceGap{}
 	}
-	// Of 2 covering groups, only one need have a write, so that one rollback loses it.
-	gap.LacksDisks = coveringCount < placement.AcceptGroupCount || coveringCount < placement.WriteGroupCount && !isFresh
+	// A write that only one covering group holds is lost by one rollback.
+	gap.LacksDisks = !isFresh && covering.CountFewest() < restoredSiteCount
 	return gap
 }
 

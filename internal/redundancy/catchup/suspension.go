@@ -72,8 +72,13 @@ func findStateGap(clusterMap *placement.Map, state *suspension.State, evidence [
 		}
 	}
 	if !topology.IncludesHolder(current, heard, restoredSiteCount) {
-		// The sites that have lost their disks may have suspended all the others.
-		gap.LacksDisks = len(gap.AbsentGroups) == 0 && topology.IsTolerable(heard)
+		if len(gap.AbsentGroups) == 0 {
+			// The sites that have lost their disks may have suspended all the others.
+			gap.LacksDisks = topology.IsTolerable(heard)
+		} else {
+			// One rollback, or none, may have hidden a suspension, and so the writes of its pairs.
+			gap.LacksDisks = !topology.IncludesHolder(current, heard, restoredSiteCount-1)
+		}
 		return gap
 	}
 	return EvidenceGap{}

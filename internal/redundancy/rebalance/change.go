@@ -52,6 +52,8 @@ type Change struct {
 	IsForced bool
 	// AcceptsDataLoss permits the loss of a group that may be the only one with a write.
 	AcceptsDataLoss bool
+	// ExceedsRegionLimit permits a loss or a drain that leaves too few regions.
+	ExceedsRegionLimit bool
 }
 
 // applyTo changes next, and refuses a result in which key ranges could not move.
@@ -92,9 +94,19 @@ func (c Change) applyTo(next *placement.Map) error {
 	if err := next.Validate(); err != nil {
 		return err
 	}
-	// A loss cannot be refused, and its stripes are safer in any region than in none.
-	if err := next.CheckRegions(); err != nil && hadEnoughRegions && !c.IsForced && len(c.Lost.Groups)+len(c.Lost.Sites) == 0 {
-		return fmt.Errorf("after the drain, %w; add a site first", err)
+	// The operator who forces the removal of a serving group has not judged the regions.
+	isForcedDrain := c.IsForced && len(c.Lost.Groups)+len(c.Lost.Sites) == 0
+	if hadEnoughRegions && !c.ExceedsRegionLimit && !isForcedDrain {
+		return CheckRegionLimit(next)
+	}
+	return nil
+}
+
+// CheckRegionLimit returns the error that asks for the consent to next, if that has too few regions.
+func CheckRegionLimit(next *placement.Map) error {
+	if err := next.CheckRegions(); err != nil {
+		return fmt.Errorf("after this change, %w, so the loss of that region would destroy secrets; "+
+			"add a site first, or add --exceed-region-limit", err)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
@@ -12,12 +11,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
-const (
-	// currentMemberCount caught-up members make a group current, as in a group recovery.
-	currentMemberCount = placement.MinActiveMemberCount - 1
-	// currencyProbeTimeout is the wait for the members of the remaining groups.
-	currencyProbeTimeout = 10 * time.Second
-)
+// currencyProbeTimeout is the wait for the members of the remaining groups.
+const currencyProbeTimeout = 10 * time.Second
 
 // checkRollbackRisk applies [CheckGroupLoss] to the groups that next removes.
 func (r *runner) checkRollbackRisk(ctx context.Context, next *placement.Map) error {
@@ -30,39 +25,66 @@ func (r *runner) checkRollbackRisk(ctx context.Context, next *placement.Map) err
 	nodes := slices.DeleteFunc(slices.Collect(r.current.AllNodes()), func(node placement.NodeID) bool {
 		return next.IsRemoved(node.Group)
 	})
-	caughtUpCounts := make([]atomic.Int32, len(r.current.Groups))
+	members := make([][placement.GroupSize]*suspension.Member, len(r.current.Groups))
 	r.callNodes(nodes, func(node placement.NodeID) {
-		var report suspension.Report
-		if r.callNode(probeContext, node, new(suspension.ConfirmRequest), &report) == nil && !report.IsSuspended {
-			caughtUpCounts[node.Group].Add(1)
+		var status suspension.Status
+		if r.callNode(probeContext, node, new(suspension.Request), &status) == nil && status.IsReady {
+			members[node.Group][node.Member] = &suspension.Member{
+				State: &status.State, InheritedVersion: status.InheritedVersion,
+			}
 		}
 	})
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	countCaughtUp := func(group placement.GroupID) int { return int(caughtUpCounts[group].Load()) }
-	return CheckGroupLoss(r.current, lost, countCaughtUp)
+	return CheckGroupLoss(r.current, lost, func(node placement.NodeID) *suspension.Member {
+		return members[node.Group][node.Member]
+	})
 }
 
-// CheckGroupLoss returns [mapsync.ErrRollbackRisk] if one of lost may be the only group with an acknowledged write.
-// That is on 3 groups of its key range, so 2 groups that have caught up exclude it. A group that has not
-// may have restored its disks, and its recovery waits for no group that is removed or has new disks.
-// countCaughtUp must omit suspended members, which lack the writes of a pair.
+// CheckGroupLoss returns [mapsync.ErrRollbackRisk] unless the groups outside lost prove that they hold each
+// acknowledged write of the key ranges of lost. A group that has not caught up proves nothing: it may have restored its
+// disks, and its recovery waits for no group that is removed or has new disks. getMember is that of
+// [suspension.NewCensus].
 func CheckGroupLoss(
-	clusterMap *placement.Map, lost []placement.GroupID, countCaughtUp func(placement.GroupID) int,
+	clusterMap *placement.Map, lost []placement.GroupID, getMember func(placement.NodeID) *suspension.Member,
 ) error {
 	isLost := func(group placement.GroupID) bool { return slices.Contains(lost, group) }
-	isCurrent := func(group placement.GroupID) bool { return countCaughtUp(group) >= currentMemberCount }
+	census := suspension.NewCensus(clusterMap, func(node placement.NodeID) *suspension.Member {
+		if isLost(node.Group) {
+			return nil
+		}
+		return getMember(node)
+	})
 	for index := range placement.RangeIndex(len(clusterMap.Ranges)) {
 		for _, primaries := range clusterMap.ListVotingGroups(index) {
-			others := slices.DeleteFunc(primaries[:], isCurrent)
-			if slices.ContainsFunc(others, isLost) && placement.StripeCount-len(others) < placement.AcceptGroupCount {
-				return fmt.Errorf("%w: the groups %v of key range %d are lost, down or catching up, "+
-					"so a lost one may be the only one with a write; "+
-					"wait until they serve, or add --accept-data-loss",
-					mapsync.ErrRollbackRisk, others, index)
+			if !slices.ContainsFunc(primaries[:], isLost) {
+				continue
+			}
+			if holders := census.FindHolders(index, primaries); holders.CountFewest() == 0 {
+				return newLossError(index, primaries, holders)
 			}
 		}
 	}
 	return nil
+}
+
+func newLossError(
+	index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID, holders suspension.Holders,
+) error {
+	var current, others []placement.GroupID
+	for stripe, group := range primaries {
+		if holders.Groups.Contains(stripe) {
+			current = append(current, group)
+		} else {
+			others = append(others, group)
+		}
+	}
+	cause := fmt.Sprintf("the groups %v of key range %d are lost, down or catching up", others, index)
+	if len(current) >= placement.AcceptGroupCount {
+		cause += fmt.Sprintf(", and the groups %v are suspended, or too few sites confirm that they are not", current)
+	}
+	return fmt.Errorf("%w: %s, so a lost group may be the only one with an acknowledged write or delete; "+
+		"start the lost groups if their disks are intact, wait until the others serve, or add --accept-data-loss",
+		mapsync.ErrRollbackRisk, cause)
 }

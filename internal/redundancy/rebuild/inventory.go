@@ -99,7 +99,9 @@ func (s *Service) describeWrites(request *DescribeRequest) (codec.Message, error
 		if !entry.Value.IsCurrent(name.WriteID) || entry.Value.Locations[stripe].NamesGroup(s.self.Node.Group) {
 			entry.Slots, entry.Item = slots, summary
 		}
-		entry.SpareSlots = new(s.GetSpareSlots(name))
+		if entry.SpareSlots = new(s.GetSpareSlots(name)); entry.Value.Version != state.Version {
+			entry.Path = record.Path
+		}
 		inventory.Entries = append(inventory.Entries, entry)
 	}
 	return inventory, nil

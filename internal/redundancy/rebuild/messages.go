@@ -50,6 +50,8 @@ type Entry struct {
 	// Item and SpareSlots are nil in a list. Item is also nil if Slots is empty.
 	Item       *ItemSummary
 	SpareSlots *register.SpareSlots
+	// Path is set only in the description of a replaced version, so that a report can name a lost one.
+	Path string
 }
 
 // Code implements [codec.Message].
@@ -62,6 +64,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	c.Bool(&e.IsUndecided)
 	codec.Optional(c, &e.Item, (*ItemSummary).Code)
 	codec.Optional(c, &e.SpareSlots, (*register.SpareSlots).Code)
+	c.String(&e.Path)
 }
 
 // ItemSummary is the metadata of a stored item.

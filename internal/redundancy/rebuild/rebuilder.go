@@ -125,6 +125,7 @@ func (r *rebuilder) planKeys(
 			for stripe, plan := range r.planKey(listed, view) {
 				if plan.reason == reasonLost {
 					lostKeys = append(lostKeys, listed.key)
+					r.updateReport(func(report *Report) { report.addLostVersion(r.Map, view) })
 					break
 				}
 				if plan.reason != "" {

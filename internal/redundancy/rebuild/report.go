@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -23,6 +24,28 @@ type Report struct {
 	// ContributionBytes is the size of all ordered terms.
 	ContributionBytes int64   `json:"contribution_bytes"`
 	ElapsedSeconds    float64 `json:"elapsed_seconds"`
+	// LostVersions names some of those that LostVersionCount counts.
+	LostVersions []LostVersion `json:"lost_old_version_paths,omitempty"`
+}
+
+// maxLostVersionCount bounds [Report.LostVersions].
+const maxLostVersionCount = 100
+
+// LostVersion is a replaced version that has too few items left.
+type LostVersion struct {
+	Path    string `json:"path"`
+	Version uint64 `json:"version"`
+}
+
+// addLostVersion takes the path from any entry of view whose hash is its key.
+func (r *Report) addLostVersion(clusterMap *placement.Map, view *keyView) {
+	for _, entry := range view.entries {
+		lost := LostVersion{Path: entry.Path, Version: view.latest.Value.Version}
+		if len(r.LostVersions) < maxLostVersionCount && clusterMap.HashPath(lost.Path) == view.key &&
+			!slices.Contains(r.LostVersions, lost) {
+			r.LostVersions = append(r.LostVersions, lost)
+		}
+	}
 }
 
 // Pass describes the latest scan of each key range.

@@ -72,7 +72,7 @@ func getGroupState(group *status.Group) state {
 	switch reachableCount := group.CountReachableNodes(); {
 	case reachableCount < placement.MinActiveMemberCount:
 		return state{levelCritical, "no quorum"}
-	case group.UndecodableStripeCount > 0:
+	case group.UndecodableStripeCount+group.UndecodableRetainedCount > 0:
 		return state{levelCritical, "rebuild"}
 	case reachableCount-group.UnwritableNodeCount < placement.SlotsPerStripe:
 		return state{levelCritical, "read-only"}

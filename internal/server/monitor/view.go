@@ -45,9 +45,9 @@ type operationView struct {
 	ID, Title, Level string
 	// Percentage is that of the keys for which the nodes serve the operation, or empty if it is unknown.
 	Percentage string
-	// IsServed is true if they serve it for every key.
-	IsServed bool
-	Requests status.RequestCounts
+	// Verdict, unless it is empty, replaces Percentage because of the gateways, and Cause explains it.
+	Verdict, Cause string
+	Requests       status.RequestCounts
 	latencySummary
 	Chart chart
 }
@@ -102,8 +102,8 @@ func newPageView(latest *snapshot) *pageView {
 		Servers: newServerViews(report, latest.polledAt), Sites: newSiteViews(report),
 		Racks: slices.Collect(placement.AllMembers.All()),
 	}
-	view.Operations[0].setAvailability(report.ReadableFraction, latest.polledAt)
-	view.Operations[1].setAvailability(report.WritableFraction, latest.polledAt)
+	view.Operations[0].setAvailability(report, report.ReadableFraction, latest.polledAt)
+	view.Operations[1].setAvailability(report, report.WritableFraction, latest.polledAt)
 	for _, problem := range report.Summary.Problems {
 		omittedCount := max(len(problem.Details)-maxDetailCount, 0)
 		problem.Details = problem.Details[:len(problem.Details)-omittedCount]
@@ -112,13 +112,24 @@ func newPageView(latest *snapshot) *pageView {
 	return view
 }
 
-func (v *operationView) setAvailability(fraction *float64, now time.Time) {
+func (v *operationView) setAvailability(report *status.Report, fraction *float64, now time.Time) {
 	v.Chart, v.Level = newChart(v.history, now), levelWarning
 	if fraction == nil {
 		return
 	}
 	v.Percentage, v.Level = status.FormatPercentage(*fraction), levelCritical
-	if v.IsServed = *fraction == 1; v.IsServed && !v.Requests.IsFailing() {
+	switch {
+	case *fraction == 0:
+	case report.AreGatewaysDown():
+		v.Verdict, v.Cause = "Failing", "no gateway is ready"
+	case *fraction < 1:
+	case v.Requests.IsFailing():
+		v.Verdict, v.Cause = "Failing", "at the gateways"
+	case report.HaveGatewaysTimedOut():
+		v.Verdict, v.Cause, v.Level = "Unknown", "no gateway answers in time", levelWarning
+	case report.Summary.State == status.StateUnknown:
+		v.Verdict, v.Cause, v.Level = "Unknown", "the gateways reach too few nodes", levelWarning
+	default:
 		v.Level = levelGood
 	}
 }

@@ -45,7 +45,12 @@ func (n *node) serveConfirmation(request *transport.Request) {
 		request.Fail("node is catching up")
 		return
 	}
-	report := n.suspensions.GetState().CreateReport(n.clusterMap.Get(), n.self.Node.Group)
+	clusterMap, group := n.clusterMap.Get(), n.self.Node.Group
+	if clusterMap.HasGroup(group) && clusterMap.IsRemoved(group) {
+		request.Fail("the node's group is removed, and learns no suspension state")
+		return
+	}
+	report := n.suspensions.GetState().CreateReport(clusterMap, group)
 	codec.UseEncoding(&report, request.Reply)
 }
 
@@ -58,7 +63,7 @@ func (n *node) serveSuspension(request *transport.Request) {
 		isReady := n.replica.IsReady()
 		status, err := n.suspensions.HandleRequest(message, func() error { return n.storage.Sync(ctx) })
 		status.IsReady, status.Life = isReady, uint64(n.epochs.GetLifeID())
-		status.MapVersion = n.clusterMap.Get().Version
+		status.MapVersion, status.InheritedVersion = n.clusterMap.Get().Version, n.replica.GetInheritedVersion()
 		return status, err
 	})
 }

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// SlowSyncDuration is the sync time from which a node fails puts: a put waits for 3 syncs in turn,
-	// and has a default timeout of 5 s.
-	SlowSyncDuration = 1500 * time.Millisecond
+	// SlowSyncDuration is the sync time from which a node can fail puts. A put has a default timeout of 5 s for 3
+	// rounds, each of which can wait for 2 such times. Real puts fail from about 0.9 s; see journal/bugs/n3-slow-disks.md.
+	SlowSyncDuration = 800 * time.Millisecond
 	// minRecordCountOfLostDisk is the number of records from which a member without any item has lost its
 	// disk. An intact member is a spare of that many keys with a probability of 0.3^16.
 	minRecordCountOfLostDisk = 16
@@ -73,6 +73,8 @@ type readCapacity struct {
 	undecodableFraction float64
 	// storedShareCount is the fewest shares of a stripe on the members.
 	storedShareCount int
+	// hasLostRetainedStripe lowers the tolerance, but not the fraction, which is that of the latest versions.
+	hasLostRetainedStripe bool
 }
 
 // writeCapacity is what the active epoch of a group contributes to puts. The zero value is a group without one.
@@ -145,6 +147,7 @@ func (g *Group) computeReadCapacity() readCapacity {
 		absentCount = 0 // The repair queues have every loss.
 	}
 	capacity.storedShareCount = max(min(capacity.storedShareCount, placement.SharesPerStripe-absentCount), 0)
+	capacity.hasLostRetainedStripe = g.UndecodableRetainedCount > 0
 	if absentCount <= maxErasureCount && g.listActiveNodes() != nil {
 		capacity.holderCount = placement.GroupSize
 	}

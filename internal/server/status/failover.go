@@ -73,7 +73,7 @@ func (r *Report) listFailoverProblems() (problems []Problem) {
 			Details: []string{fmt.Sprintf("%s: the suspension is in the phase %s, and ends once they serve and have "+
 				"merged the writes that they missed", strings.Join(r.clusterMap.ListSiteNames(state.Sites), ", "),
 				state.Phase)},
-			Action: gatewayAction, Command: waitCommand, lowersAvailability: state.Phase.IsFenced(),
+			Action: gatewayAction, Command: waitCommand, lowersAvailability: true,
 		})
 	} else if !r.IsGoalApplied() {
 		problems = append(problems, Problem{
@@ -93,30 +93,13 @@ func (r *Report) listFailoverProblems() (problems []Problem) {
 	return problems
 }
 
-// newReadPermission returns a test of whether the caught-up nodes permit a read of a key range under their states.
-func (r *Report) newReadPermission() func(placement.RangeIndex) bool {
-	if !r.getSuspensionState().IsArmed() {
-		return func(placement.RangeIndex) bool { return true }
+// GetMember is the argument of [suspension.NewCensus].
+func (r *Report) GetMember(id placement.NodeID) *suspension.Member {
+	node := r.FindNode(id)
+	if node == nil || !node.IsCaughtUp {
+		return nil
 	}
-	var terms suspension.Evidence
-	caughtUp := make([]placement.MemberSet, len(r.clusterMap.Groups))
-	for index := range r.Groups {
-		group := &r.Groups[index]
-		for member := range placement.AllMembers.All() {
-			if node := group.Nodes[member]; node != nil && node.IsCaughtUp {
-				caughtUp[group.ID] = caughtUp[group.ID].Add(member)
-				report := node.Suspension.State.CreateReport(r.clusterMap, group.ID)
-				terms.SetReport(r.clusterMap, placement.NodeID{Group: group.ID, Member: member}, report)
-			}
-		}
-	}
-	return func(index placement.RangeIndex) bool {
-		var voters placement.VoterSet
-		for stripe, group := range r.clusterMap.Ranges[index] {
-			voters[stripe] = caughtUp[group]
-		}
-		return terms.PermitsRead(r.clusterMap.Ranges[index], voters)
-	}
+	return &suspension.Member{State: &node.Suspension.State, InheritedVersion: node.InheritedVersion}
 }
 
 // evaluatePair returns the availability of the write quorum of a key range with two suspended groups.

@@ -95,12 +95,15 @@ func (s *Servers) CountServingGateways() (count int) {
 	return count
 }
 
-// areGatewaysDown reports whether each gateway refuses connections or is not ready.
-func (s *Servers) areGatewaysDown() bool { return s.lacksGateway() && !s.haveGatewaysTimedOut() }
+// AreGatewaysDown reports whether each gateway is unreachable or not ready, and the observer is not the cause.
+func (r *Report) AreGatewaysDown() bool { return r.lacksGateway() && !r.HaveGatewaysTimedOut() }
 
-// haveGatewaysTimedOut reports whether the only gateways that may serve have not answered in time.
-func (s *Servers) haveGatewaysTimedOut() bool {
-	return s.lacksGateway() && slices.ContainsFunc(s.Gateways, func(gateway Gateway) bool { return gateway.HasTimedOut })
+// HaveGatewaysTimedOut reports whether the only gateways that may serve have not answered in time. It is false once
+// the nodes confirm the outage: they answer the observer, and none has a worker.
+func (r *Report) HaveGatewaysTimedOut() bool {
+	isConfirmed := r.ReachableNodeCount > 0 && r.NodeWithoutWorkerCount == r.ReachableNodeCount
+	return r.lacksGateway() && !isConfirmed &&
+		slices.ContainsFunc(r.Gateways, func(gateway Gateway) bool { return gateway.HasTimedOut })
 }
 
 // lacksGateway reports whether each gateway is unreachable or not ready. One that only refuses the
@@ -114,8 +117,8 @@ func (s *Servers) lacksGateway() bool {
 	return len(s.Gateways) > 0
 }
 
-func (s *Servers) listGatewayProblems() []Problem {
-	outageCount := len(s.Gateways) - s.CountServingGateways()
+func (r *Report) listGatewayProblems() []Problem {
+	outageCount := len(r.Gateways) - r.CountServingGateways()
 	if outageCount == 0 {
 		return nil
 	}
@@ -123,12 +126,12 @@ func (s *Servers) listGatewayProblems() []Problem {
 		State: StateDegraded,
 		Text:  formatQuantity(outageCount, "gateway") + " not ready or not answering",
 	}
-	if s.areGatewaysDown() {
+	if r.AreGatewaysDown() {
 		problem.State = StateDown
-	} else if s.haveGatewaysTimedOut() {
+	} else if r.HaveGatewaysTimedOut() {
 		problem.State = StateUnknown
 	}
-	for _, gateway := range s.Gateways {
+	for _, gateway := range r.Gateways {
 		if gateway.isServing() {
 			continue
 		}

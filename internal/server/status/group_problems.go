@@ -54,6 +54,13 @@ func (g *Group) hasLostStripes() bool {
 
 func (g *Group) isAwaitingDonors() bool { return g.IsRecovering() && !g.hasMapProblem }
 
+// hasLostDisks reports whether the recovery of g lacks disks although each group that it needs has answered.
+// The disks of an absent group may be intact.
+func (g *Group) hasLostDisks() bool {
+	gap := g.GetRecoveryGap()
+	return gap.LacksDisks && len(gap.AbsentGroups) == 0
+}
+
 func (g *Group) hasAllMembers() bool { return g.CountReachableNodes() == placement.GroupSize }
 
 // listGroupProblems returns a problem for each kind that a group has.
@@ -63,12 +70,12 @@ func (r *Report) listGroupProblems() (problems []Problem) {
 		// problem is completed for the first selected group if it has no command.
 		problem Problem
 	}{
-		{func(g *Group) bool { return g.isAwaitingDonors() && g.GetRecoveryGap().LacksDisks }, Problem{
+		{func(g *Group) bool { return g.isAwaitingDonors() && g.hasLostDisks() }, Problem{
 			State: StateActionRequired, lowersAvailability: true, Text: "with too few disks left to recover",
 			Action:  "Start the nodes with their old disks. If those are lost, read what a forced recovery loses:",
 			Command: "sharevault node force-recovery --help",
 		}},
-		{func(g *Group) bool { return g.isAwaitingDonors() && !g.GetRecoveryGap().LacksDisks }, Problem{
+		{func(g *Group) bool { return g.isAwaitingDonors() && !g.hasLostDisks() }, Problem{
 			State: StateDegraded, lowersAvailability: true, Text: "recovering, and recording no write",
 			Action: "Start every site that is down, and wait:", Command: waitCommand,
 		}},
@@ -87,6 +94,12 @@ func (r *Report) listGroupProblems() (problems []Problem) {
 		// A rebuild needs the homes, and their return may make it unnecessary.
 		{func(g *Group) bool { return g.UndecodableStripeCount > 0 && !g.hasAllMembers() }, Problem{
 			State: StateActionRequired, lowersAvailability: true, Text: "with stripes that need the unreachable nodes",
+		}},
+		{func(g *Group) bool { return g.UndecodableRetainedCount > 0 }, Problem{
+			State: StateActionRequired, lowersAvailability: true,
+			Text:    "with stripes of retained versions beyond local repair",
+			Action:  "Start any absent member and rebuild the stripes. Destroy the versions that this reports as lost:",
+			Command: "sharevault rebuild",
 		}},
 		{func(g *Group) bool { return g.AwaitingReplacementCount > 0 && g.HasQuorum() }, Problem{
 			State: StateActionRequired, Text: "with a blocked repair: no spare is eligible",
@@ -172,6 +185,13 @@ func (r *Report) listMapProblems() (problems []Problem) {
 		problems = append(problems, Problem{
 			State: StateAtRisk, Action: rebalanceAction, Command: rebalanceCommand,
 			Text: formatQuantity(r.RangesBeyondRegionLimit, "key range") + " with too many stripes in one region",
+		})
+	}
+	isOtherRegion := func(site placement.Site) bool { return site.Region != r.clusterMap.Sites[0].Region }
+	if err := r.clusterMap.CheckRegions(); err != nil && slices.ContainsFunc(r.clusterMap.Sites, isOtherRegion) {
+		problems = append(problems, Problem{
+			State: StateAtRisk, Text: "The loss of one region can destroy secrets", Details: []string{err.Error()},
+			Action: "Add a site in another region to the inventory, and then:", Command: "sharevault init",
 		})
 	}
 	if r.SiteNameProblem != "" {

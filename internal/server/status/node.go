@@ -18,7 +18,7 @@ type Counters struct {
 	IncompleteStripeCount uint64 `json:"incomplete_stripes"`
 	// UndecodableStripeCount counts the stripes that local repair cannot restore.
 	UndecodableStripeCount uint64 `json:"undecodable_stripes"`
-	// UndecodableRetainedCount counts those of retained versions, which no other field includes.
+	// UndecodableRetainedCount counts those of retained versions, which no other count includes.
 	UndecodableRetainedCount uint64 `json:"undecodable_retained_stripes"`
 	// AwaitingRetainedCount counts the items of AwaitingRepairCount that are known to be of retained versions.
 	AwaitingRetainedCount uint64 `json:"retained_items_awaiting_repair"`
@@ -115,6 +115,8 @@ type Node struct {
 	MapVersion uint64 `json:"-"`
 	// MapFingerprint distinguishes the maps of that version.
 	MapFingerprint uint64 `json:"-"`
+	// InheritedVersion is that of [suspension.Member].
+	InheritedVersion uint64 `json:"-"`
 	// RecoveryGap is what blocks the node's recovery of its group.
 	RecoveryGap catchup.EvidenceGap `json:"recovery_gap,omitzero"`
 	// Epoch, Members and KeyFingerprint are zero between epochs.
@@ -177,7 +179,7 @@ func (n *Node) Code(c *codec.Codec) {
 	codec.List(c, &n.Handoffs, (*Handoff).Code)
 	for _, field := range append(n.listFields(), &n.RecordCount, &n.ItemCount, &n.LiveBytes, &n.DiskBytes, &n.SyncCount,
 		&n.SyncMicroseconds, &n.WorkerCount, &n.MapVersion, &n.MapFingerprint, &n.LostStripeCount,
-		&n.MaxRetiredHolderCount, &n.OverexposedWaitSeconds) {
+		&n.MaxRetiredHolderCount, &n.OverexposedWaitSeconds, &n.InheritedVersion) {
 		codec.Uint(c, field)
 	}
 }

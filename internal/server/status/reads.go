@@ -2,10 +2,12 @@ package status
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
 // Tolerance is the number of further sites, or else of further nodes, that can fail at once in the
@@ -58,9 +60,11 @@ func (r *Report) evaluateReads() availability {
 		}
 		return results[sources]
 	}
-	weakHandoffs, permitsRead := r.collectWeakHandoffs(capacities), r.newReadPermission()
-	return combineRanges(r.clusterMap, func(index placement.RangeIndex) availability {
-		if !permitsRead(index) {
+	weakHandoffs, census := r.collectWeakHandoffs(capacities), suspension.NewCensus(r.clusterMap, r.GetMember)
+	isArmed := r.getSuspensionState().IsArmed()
+	total := combineRanges(r.clusterMap, func(index placement.RangeIndex) availability {
+		isPermitted := census.PermitsRead(index)
+		if !isPermitted && isArmed {
 			return availability{}
 		}
 		var sources readSources
@@ -70,6 +74,9 @@ func (r *Report) evaluateReads() availability {
 			group := r.clusterMap.Ranges[index][stripe]
 			// During a move, a stripe is in either group.
 			sources[stripe] = slices.MinFunc([]readCapacity{capacities[group], capacities[previous]}, compareSources)
+			if !isPermitted && census.GetVoters(index)[stripe] == 0 {
+				sources[stripe] = readCapacity{} // The other read quorum is 8 share positions of voters.
+			}
 			handoffs[stripe] = weakHandoffs[stripeID{index, group}]
 			lostCount = max(lostCount, lostGroupCounts[group])
 			if r.clusterMap.IsRemoved(previous) {
@@ -80,30 +87,95 @@ func (r *Report) evaluateReads() availability {
 			return evaluateSources(sources, lostCount-removedCount)
 		})
 	})
+	total.tolerance.lowerTo(r.computeQuorumTolerance(census, total.tolerance.SiteCount))
+	return total
+}
+
+// computeQuorumTolerance returns the losses, of at most maxSiteCount sites, after which census still permits a read
+// of every key range.
+func (r *Report) computeQuorumTolerance(census *suspension.Census, maxSiteCount int) (tolerance Tolerance) {
+	// lossCounts has the fewest nodes of each site without which one of its groups no longer counts.
+	lossCounts := map[int]int{}
+	addGroup := func(group placement.GroupID, members placement.MemberSet) {
+		site, lossCount := r.clusterMap.GetSite(group), members.Count()-placement.AcceptMemberCount+1
+		if lossCount > 0 && (lossCounts[site] == 0 || lossCount < lossCounts[site]) {
+			lossCounts[site] = lossCount
+		}
+	}
+	for _, group := range r.Groups {
+		addGroup(group.ID, census.GetCaughtUp(group.ID))
+	}
+	for index, primaries := range r.clusterMap.Ranges {
+		for stripe, members := range census.GetVoters(placement.RangeIndex(index)) {
+			addGroup(primaries[stripe], members)
+		}
+	}
+	sites := slices.Sorted(maps.Keys(lossCounts))
+	if !r.toleratesSites(census, sites, 0) {
+		return Tolerance{}
+	}
+	for tolerance.SiteCount < maxSiteCount && r.toleratesSites(census, sites, tolerance.SiteCount+1) {
+		tolerance.SiteCount++
+	}
+	// A read fails only once groups in one further site no longer count.
+	sortedCounts := slices.Sorted(maps.Values(lossCounts))
+	for _, lossCount := range sortedCounts[:min(tolerance.SiteCount+1, len(sortedCounts))] {
+		tolerance.NodeCount += lossCount
+	}
+	tolerance.NodeCount = max(tolerance.NodeCount-1, 0)
+	return tolerance
+}
+
+// toleratesSites reports whether census permits a read of every key range without any lostCount of sites.
+func (r *Report) toleratesSites(census *suspension.Census, sites []int, lostCount int) bool {
+	if lostCount == 0 {
+		for index := range placement.RangeIndex(len(r.clusterMap.Ranges)) {
+			if !census.PermitsRead(index) {
+				return false
+			}
+		}
+		return true
+	}
+	for index, site := range sites {
+		if !r.toleratesSites(census.OmitSites(placement.SiteSet(0).Add(site)), sites[index+1:], lostCount-1) {
+			return false
+		}
+	}
+	return true
 }
 
 func compareSources(a, b readCapacity) int {
-	return cmp.Or(cmp.Compare(a.storedShareCount, b.storedShareCount), cmp.Compare(a.holderCount, b.holderCount))
+	order := cmp.Or(cmp.Compare(a.storedShareCount, b.storedShareCount), cmp.Compare(a.holderCount, b.holderCount))
+	switch {
+	case order != 0 || a.hasLostRetainedStripe == b.hasLostRetainedStripe:
+		return order
+	case a.hasLostRetainedStripe:
+		return -1
+	default:
+		return 1
+	}
 }
 
-// evaluateReads checks no read quorum, because 8 share positions or 2 active groups are one.
+// evaluateReads considers only the shares. [Report.computeQuorumTolerance] considers the votes.
 func (s *readSources) evaluateReads() (result availability) {
 	total := shareDistribution{0: 1}
 	var minCounts []int
-	storedCount := 0
+	storedCount, remainingCount := 0, 0
 	for _, source := range s {
 		shares := source.computeReadableShares()
-		total, minCounts = total.addStripe(shares), append(minCounts, shares.getMinCount())
-		storedCount += source.storedShareCount
+		if total = total.addStripe(shares); !source.hasLostRetainedStripe {
+			minCounts = append(minCounts, shares.getMinCount())
+			storedCount, remainingCount = storedCount+source.storedShareCount, remainingCount+shares.getMinCount()
+		}
 	}
 	slices.Sort(minCounts)
-	remainingCount := total.getMinCount()
 	for _, count := range slices.Backward(minCounts) {
 		if remainingCount -= count; remainingCount >= RequiredShareCount {
 			result.tolerance.SiteCount++
 		}
 	}
-	result.tolerance.NodeCount = max(storedCount-RequiredShareCount, 0)
+	// Any nodes are in at most as many sites.
+	result.tolerance.NodeCount = max(storedCount-RequiredShareCount, result.tolerance.SiteCount)
 	result.fraction = total.sumFrom(RequiredShareCount)
 	return result
 }

@@ -71,7 +71,7 @@ type Group struct {
 	UnwritableNodeCount int `json:"unwritable_nodes"`
 	// SpareMargin is the fewest eligible spares of any stripe in the group, or nil unless IsScanComplete.
 	SpareMargin *int `json:"spare_margin"`
-	// Problem is empty if every stripe of the group is whole, and the group can store another.
+	// Problem is empty if the group can store a stripe, and has each whole, apart from UndecodableRetainedCount.
 	Problem string `json:"problem,omitempty"`
 	Counters
 	// Nodes is nil at each unreachable member.
@@ -111,7 +111,8 @@ func NewReport(clusterMap *placement.Map, nodes [][placement.GroupSize]*Node) *R
 		}
 		report.Groups = append(report.Groups, group)
 	}
-	report.IsHealthy = report.IsHealthy && report.UnwritableNodeCount == 0
+	// A lost stripe of a retained version is no Problem of its group, because it must block no maintenance.
+	report.IsHealthy = report.IsHealthy && report.UnwritableNodeCount == 0 && report.UndecodableRetainedCount == 0
 	// A handed-off stripe is whole. It can return only if all its homes are up.
 	report.IsHealthy = report.IsHealthy && (report.HandedOffStripeCount == 0 || report.ReachableNodeCount < report.NodeCount)
 	report.IsHealthy = report.IsHealthy && !report.awaitsFailoverWorker()

@@ -134,6 +134,9 @@ func (g *Group) computeShareBound(previous scanResult) (bound int, isUnverified 
 			historyBound--
 		}
 	}
+	if g.UndecodableRetainedCount > 0 {
+		queueBound = 0 // The nodes do not report the remaining shares of such a stripe.
+	}
 	if g.IsScanComplete {
 		return queueBound, false
 	}

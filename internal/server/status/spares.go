@@ -46,7 +46,7 @@ func (g *Group) DescribeState() string {
 	case g.Problem != "":
 		return g.Problem
 	case g.UndecodableRetainedCount > 0:
-		return fmt.Sprintf("whole, but %d stripes of retained versions are beyond local repair", g.UndecodableRetainedCount)
+		return fmt.Sprintf("%d stripes of retained versions are beyond local repair", g.UndecodableRetainedCount)
 	case g.LacksSpares():
 		return "whole, but " + describeLackOfSpares(g.NoSpareStripeCount)
 	default:

@@ -167,7 +167,7 @@ func (r *Report) canWritesTolerateSite() bool {
 	intact := Report{clusterMap: r.clusterMap}
 	for _, group := range r.Groups {
 		for member := range group.Nodes {
-			group.Nodes[member] = &Node{IsCaughtUp: true, Members: placement.AllMembers}
+			group.Nodes[member] = &Node{IsCaughtUp: true, Members: placement.AllMembers, InheritedVersion: r.MapVersion}
 		}
 		intact.Groups = append(intact.Groups, group)
 	}
@@ -175,10 +175,10 @@ func (r *Report) canWritesTolerateSite() bool {
 }
 
 func (r *Report) describeService(reads, writes availability, signedSet signedSetState) string {
-	if r.areGatewaysDown() && min(reads.fraction, writes.fraction) == 1 {
+	if r.AreGatewaysDown() && min(reads.fraction, writes.fraction) == 1 {
 		return "Reads and writes over HTTP fail: no gateway is ready."
 	}
-	if r.haveGatewaysTimedOut() && min(reads.fraction, writes.fraction) == 1 {
+	if r.HaveGatewaysTimedOut() && min(reads.fraction, writes.fraction) == 1 {
 		return "The nodes serve reads and writes, but no gateway answers this host in time."
 	}
 	readResult := describeResult(reads.fraction, r.SumReads())
@@ -187,7 +187,7 @@ func (r *Report) describeService(reads, writes availability, signedSet signedSet
 	if readResult == writeResult {
 		text = fmt.Sprintf("Reads and writes %s.", readResult)
 	}
-	if (r.areGatewaysDown() || !signedSet.isReadable) && reads.fraction > 0 {
+	if (r.AreGatewaysDown() || !signedSet.isReadable) && reads.fraction > 0 {
 		text += " All requests over HTTP fail."
 	}
 	return text

@@ -216,3 +216,19 @@ func BenchmarkSummaryOf600NodesWithoutASite(b *testing.B) {
 		c.Summarize()
 	}
 }
+
+func TestLostRetainedStripeLowersTheBoundAndBlocksNoMaintenance(t *testing.T) {
+	c := statustest.NewCluster(t, 5, 1)
+	c.Nodes[2][0].UndecodableRetainedCount = 1
+	report := c.Summarize()
+	require.False(t, report.IsHealthy || report.IsWhole)
+	require.Equal(t, status.TotalShareCount-placement.SharesPerStripe, report.MinShareCount)
+	require.Empty(t, report.Groups[2].Problem)
+}
+
+func TestMapWithTooFewRegionsIsAtRisk(t *testing.T) {
+	c := statustest.NewCluster(t, 4, 1)
+	require.Equal(t, status.StateHealthy, c.Summarize().Summary.State)
+	c.Map.Sites[1].Region = c.Map.Sites[0].Region
+	require.Contains(t, c.Summarize().Summary.Problems[0].Text, "The loss of one region can destroy secrets")
+}

@@ -22,14 +22,14 @@ func (g *Group) findMemberWitness(member placement.MemberIndex) *Node {
 // describeMissingReplies returns why the failures that r implies may be those of the observer, or "". That is so if
 // the members that only the observer misses explain every failure, or most groups with replies have such members.
 func (r *Report) describeMissingReplies() string {
-	if r.areGatewaysDown() || r.ReachableNodeCount == 0 && len(r.expiredCertificates) > 0 {
+	if r.AreGatewaysDown() || r.ReachableNodeCount == 0 && len(r.expiredCertificates) > 0 {
 		return "" // Each confirms an outage.
 	}
 	if r.ReachableNodeCount == 0 && r.CountServingGateways() > 0 {
 		return fmt.Sprintf("No node answers this host, but %d of %d gateways are ready.",
 			r.CountServingGateways(), len(r.Gateways))
 	}
-	if r.ReachableNodeCount == 0 && r.haveGatewaysTimedOut() {
+	if r.ReachableNodeCount == 0 && r.HaveGatewaysTimedOut() {
 		return "No node or gateway answers this host in time."
 	}
 	nodes := make([][placement.GroupSize]*Node, len(r.clusterMap.Groups))

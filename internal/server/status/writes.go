@@ -99,6 +99,7 @@ type writeModel struct {
 	weakestGroups []placement.GroupID
 	regionLimit   int
 	state         *suspension.State
+	census        *suspension.Census
 }
 
 // evaluateWrites returns what a client can put that reaches the reachable nodes.
@@ -107,6 +108,7 @@ func (r *Report) evaluateWrites() availability {
 		clusterMap: r.clusterMap, capacities: make([]writeCapacity, len(r.clusterMap.Groups)),
 		quorums:     quorumModel{map[voterCounts]float64{}, map[voterCounts]int{}},
 		regionLimit: getRegionLimit(r.clusterMap), state: r.getSuspensionState(),
+		census: suspension.NewCensus(r.clusterMap, r.GetMember),
 	}
 	for index := range r.Groups {
 		m.capacities[r.Groups[index].ID] = r.Groups[index].computeWriteCapacity()
@@ -123,9 +125,11 @@ func (r *Report) evaluateWrites() availability {
 	}
 	result := combineRanges(r.clusterMap, m.evaluateRange)
 	isWeak := func(group placement.GroupID) bool { return m.capacities[group].voterCount < placement.WriteMemberCount }
+	// A failover needs a worker, covers only the groups of the topology, and leaves a moving key range no pair.
 	if m.state.IsArmed() && m.state.Phase == suspension.PhaseClosed && result.tolerance.SiteCount > 0 &&
 		m.state.Sites|m.state.Topology.SelectSites(r.clusterMap, isWeak) == 0 &&
-		r.clusterMap.CheckRegionSurvival() == nil {
+		r.clusterMap.CheckRegionSurvival() == nil && r.IsGoalApplied() && len(r.clusterMap.Moves) == 0 &&
+		r.NodeWithoutWorkerCount == 0 {
 		result.tolerance.SiteCount = placement.SuspendedStripeCount
 	}
 	return result
@@ -220,8 +224,8 @@ func (d dispersal) countLossesUntilFailure(stripe int) int {
 func (m *writeModel) evaluateRange(index placement.RangeIndex) availability {
 	d := m.newDispersal(index, m.weakestGroups)
 	var counts voterCounts
-	for stripe, group := range d.primaries {
-		counts[stripe] = m.capacities[group].voterCount
+	for stripe, voters := range m.census.GetVoters(index) {
+		counts[stripe] = min(m.capacities[d.primaries[stripe]].voterCount, voters.Count())
 	}
 	result := availability{fraction: m.quorums.getFraction(counts)}
 	report := m.state.CreateRangeReport(m.clusterMap, d.primaries[0], index)
@@ -238,7 +242,13 @@ func (m *writeModel) evaluateRange(index placement.RangeIndex) availability {
 		}
 		return availability{fraction: result.fraction * float64(storedCount) / sampleKeyCount}
 	}
-	if result.fraction < 1 || pair.Term != 0 {
+	if result.fraction < 1 {
+		return result
+	}
+	if pair.Term != 0 {
+		for stripe := range counts {
+			result.tolerance.NodeCount = min(result.tolerance.NodeCount, d.countLossesUntilFailure(stripe)-1)
+		}
 		return result
 	}
 	// A write quorum spans 3 of the 4 sites, so it never tolerates the loss of two.

@@ -12,6 +12,13 @@ import (
 func (r *Replica) getRole(clusterMap *placement.Map, index placement.RangeIndex) (role register.Role, isVoter bool) {
 	stripe := slices.Index(clusterMap.Ranges[index][:], r.Self.Group)
 	role.MapVersion, role.RangeVersion = clusterMap.Version, clusterMap.GetRangeVersion(index)
+	// Invariant: a node that holds the map that removes its group counts in no quorum, and confirms no suspension
+	// state. The other groups write without it, although its key ranges may still name it. The role's map version
+	// makes the requester fetch that map.
+	if clusterMap.HasGroup(r.Self.Group) && clusterMap.IsRemoved(r.Self.Group) {
+		role.IsJoining = stripe >= 0
+		return role, false
+	}
 	role.IsJoining = stripe >= 0 && clusterMap.GetJoinVersion(index, stripe) > r.inheritedVersion.Load()
 	if r.GetSuspension != nil {
 		role.Suspension = r.GetSuspension().CreateRangeReport(clusterMap, r.Self.Group, index)

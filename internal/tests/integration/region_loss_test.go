@@ -1,17 +1,24 @@
 package integration
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
+	"github.com/wayward-custody/sharevault/internal/network/rpc"
+	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 // lostRegion is the last region of a [failoverCluster].
@@ -102,5 +109,44 @@ func TestRegionIsLostDuringItsFailoverAndAnotherIsAdded(t *testing.T) {
 		c.waitForState(suspension.PhaseActive, 0, 1)
 		c.verifySecrets(c.client, secrets)
 		c.writeOnce(c.client, secrets.generateNextVersions())
+	})
+}
+
+// Under the goal site, the two sites have 8 shares and a read quorum of the versions before their removal.
+func TestSitesThatWereDeclaredLostFetchTheMapAndAnswerNoRead(t *testing.T) {
+	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
+		secrets, operator := c.selectPairSecrets(c.createSecrets("lost", 12, smallSecretSize), 4, 5), c.newMapOperator()
+		c.isolateSites(4, 5)
+		c.verifySecrets(c.regionClients[2], secrets)
+		// The key ranges of this map still name the removed groups.
+		operator.publishChange(func(next *placement.Map) {
+			next.Groups[4].State, next.Groups[5].State = placement.GroupRemoved, placement.GroupRemoved
+		})
+		c.setPartitions()
+		pool := c.openPeerPool(getTestPeer(identity.RoleOperator))
+		waitUntil(t, "the removed nodes have the map", func() error {
+			for _, node := range listSitesNodes(4, 5) {
+				var reply suspension.Status
+				err := rpc.CallNode(t.Context(), pool, node, transport.PriorityClient, new(suspension.Request), &reply)
+				if err != nil || reply.MapVersion != c.clusterMap.Version {
+					return errors.Join(err, fmt.Errorf("node %v has version %d", node, reply.MapVersion))
+				}
+			}
+			return nil
+		})
+		c.isolateSites(4, 5)
+		operator.runUntil(rebalance.Change{}, nil)
+		latest := secrets.generateNextVersions()
+		c.writeSecrets(c.client, latest)
+		c.runForSecrets(secrets, func(ctx context.Context, path string, _ []byte) error {
+			ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+			defer cancel()
+			if _, err := c.regionClients[2].Get(ctx, path); !errors.Is(err, client.ErrUnavailable) {
+				return errors.Join(err, errors.New("the removed sites did not refuse a read"))
+			}
+			return nil
+		})
+		c.setPartitions()
+		c.verifySecrets(c.openSiteClient(4), latest)
 	})
 }

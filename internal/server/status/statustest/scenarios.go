@@ -136,6 +136,23 @@ var Scenarios = []Scenario{
 			c.Nodes[0][member].IsCaughtUp, c.Nodes[0][member].RecoveryGap.LacksDisks = false, true
 		}
 	}, status.StateActionRequired, allWorks, "force-recovery", "10 nodes are catching up"},
+	{"recovery while intact sites are off", func(c *Cluster) {
+		c.RemoveSites(1, 2)
+		for _, node := range c.Nodes[0] {
+			node.IsCaughtUp, node.RecoveryGap.LacksDisks = false, true
+			node.RecoveryGap.AbsentGroups = []placement.GroupID{5, 10}
+		}
+	}, status.StateReadsFailing, "Writes fail for ", "ssh root@n5-0.example.com", "Start every site that is down"},
+	{"lost retained stripes", func(c *Cluster) {
+		c.Nodes[7][3].UndecodableRetainedCount = 2
+	}, status.StateActionRequired, allWorks, "sharevault rebuild", "Reads tolerate 1 more lost site or 4 nodes"},
+	{"paused gateways", func(c *Cluster) {
+		c.ChangeNodes(func(node *status.Node) { node.WorkerCount = 0 })
+		for index := range c.Gateways {
+			gateway := &c.Gateways[index]
+			gateway.Error, gateway.IsUnreachable, gateway.HasTimedOut = "i/o timeout", true, true
+		}
+	}, status.StateDown, "Reads and writes over HTTP fail", "root@gateway0", "i/o timeout"},
 	{"one slow disk", func(c *Cluster) {
 		c.Nodes[1][2].SyncMicroseconds = 2e6
 	}, status.StateDegraded, allWorks, "ssh root@n1-2.example.com",
@@ -143,6 +160,13 @@ var Scenarios = []Scenario{
 	{"slow disks", func(c *Cluster) {
 		c.ChangeNodes(func(node *status.Node) { node.SyncMicroseconds = 4e6 })
 	}, status.StateWritesFailing, "Reads work. Writes fail.", "/proc/pressure/io", "600 nodes with a slow disk"},
+	{"three sites with syncs of 1 s", func(c *Cluster) {
+		for _, group := range c.Nodes[:15] {
+			for _, node := range group {
+				node.SyncMicroseconds = 1e6
+			}
+		}
+	}, status.StateWritesFailing, "Reads work. Writes fail for ", "/proc/pressure/io", "150 nodes with a slow disk"},
 	{"failed writes", func(c *Cluster) {
 		c.Gateways[1].Writes = status.RequestCounts{AnsweredCount: 75, FailedCount: 25}
 	}, status.StateWritesFailing, "Reads work. Writes fail for 25% of the requests", "root@gateway1",

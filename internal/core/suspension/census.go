@@ -1,0 +1,131 @@
+package suspension
+
+import (
+	"slices"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+)
+
+// CurrentMemberCount caught-up members of a group include 3 of any 7 that acknowledged a write, and so 2 honest ones.
+const CurrentMemberCount = placement.MinActiveMemberCount - 1
+
+// Member is what a caught-up node reports to an observer.
+type Member struct {
+	State *State
+	// InheritedVersion is the map version up to which the node has the votes of the key ranges that its group joined.
+	InheritedVersion uint64
+}
+
+// Census applies the rules of a read to one poll of all nodes. A site that is cut off does not know of its own
+// suspension, so no result depends on a state that other sites have not confirmed. It is not safe for concurrent use.
+type Census struct {
+	clusterMap *placement.Map
+	groups     []groupCensus
+	terms      Evidence
+	// lostSites count as absent.
+	lostSites placement.SiteSet
+}
+
+type groupCensus struct {
+	caughtUp placement.MemberSet
+	members  [placement.GroupSize]Member
+}
+
+// NewCensus calls getMember for each node of clusterMap outside its removed groups. That returns nil unless the node
+// has answered and has caught up.
+func NewCensus(clusterMap *placement.Map, getMember func(placement.NodeID) *Member) *Census {
+	c := &Census{clusterMap: clusterMap, groups: make([]groupCensus, len(clusterMap.Groups))}
+	for node := range clusterMap.AllNodes() {
+		if member, group := getMember(node), &c.groups[node.Group]; member != nil {
+			group.caughtUp, group.members[node.Member] = group.caughtUp.Add(node.Member), *member
+			c.terms.SetReport(clusterMap, node, member.State.CreateReport(clusterMap, node.Group))
+		}
+	}
+	return c
+}
+
+// IsArmed reports whether some node knows that a suspension can open.
+func (c *Census) IsArmed() bool { return c.terms.IsArmed() }
+
+// OmitSites returns c as if the nodes of sites had not answered. The result must not be used concurrently with c.
+func (c *Census) OmitSites(sites placement.SiteSet) *Census {
+	remaining := *c
+	remaining.lostSites |= sites
+	remaining.terms.groups = slices.DeleteFunc(slices.Clone(c.terms.groups),
+		func(reports *groupReports) bool { return sites.Contains(reports.site) })
+	return &remaining
+}
+
+// GetCaughtUp returns the members of group that have answered and have caught up.
+func (c *Census) GetCaughtUp(group placement.GroupID) placement.MemberSet {
+	if c.lostSites.Contains(c.clusterMap.GetSite(group)) {
+		return 0
+	}
+	return c.groups[group].caughtUp
+}
+
+// selectHeirs returns the caught-up members of group that have the votes of a key range that it joined at joinVersion.
+func (c *Census) selectHeirs(group placement.GroupID, joinVersion uint64) placement.MemberSet {
+	members := c.GetCaughtUp(group)
+	if joinVersion == 0 {
+		return members
+	}
+	for member := range members.All() {
+		if c.groups[group].members[member].InheritedVersion < joinVersion {
+			members = members.Remove(member)
+		}
+	}
+	return members
+}
+
+// GetVoters returns the members whose votes count for a key range. The source of a move has none, and its target
+// none until it has inherited.
+func (c *Census) GetVoters(index placement.RangeIndex) (voters placement.VoterSet) {
+	for stripe, group := range c.clusterMap.Ranges[index] {
+		voters[stripe] = c.selectHeirs(group, c.clusterMap.GetJoinVersion(index, stripe))
+	}
+	return voters
+}
+
+// PermitsRead reports whether the voters of a key range are a strict read quorum with the evidence that it needs.
+func (c *Census) PermitsRead(index placement.RangeIndex) bool {
+	return c.findHolders(index, c.clusterMap.Ranges[index], c.GetVoters(index)).CountFewest() > 0
+}
+
+// FindHolders returns those of primaries, an element of [placement.Map.ListVotingGroups], that have each write that
+// they recorded, whichever disks are restored or lost elsewhere.
+func (c *Census) FindHolders(index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID) Holders {
+	var current placement.VoterSet
+	move, isMoving := c.clusterMap.FindMove(index)
+	for stripe, group := range primaries {
+		joinVersion := c.clusterMap.GetJoinVersion(index, stripe)
+		if isMoving && int(move.Stripe) == stripe {
+			// The target has each write for which it voted. The previous primary groups have the earlier ones.
+			if joinVersion = 0; group == move.From {
+				joinVersion = move.FromJoinVersion
+			}
+		}
+		if members := c.selectHeirs(group, joinVersion); members.Count() >= CurrentMemberCount {
+			current[stripe] = members
+		}
+	}
+	return c.findHolders(index, primaries, current)
+}
+
+func (c *Census) findHolders(
+	index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet,
+) Holders {
+	// Only two groups alone depend on the pair of the key range. No confirmation does, so these reports can remain.
+	if c.IsArmed() && selectAnswered(voters).Count() == placement.AcceptGroupCount {
+		for stripe, group := range primaries {
+			for member := range voters[stripe].All() {
+				report := c.groups[group].members[member].State.CreateRangeReport(c.clusterMap, group, index)
+				if primaries != c.clusterMap.Ranges[index] {
+					report.SuspendedStripes = 0 // They are not the stripes of primaries.
+				}
+				c.terms.SetReport(c.clusterMap, placement.NodeID{Group: group, Member: member}, report)
+			}
+		}
+	}
+	return c.terms.findHolders(primaries, voters)
+}
