@@ -39,6 +39,17 @@ tests:
             exp_annotations: {summary: "Group 0 in a has stripes beyond local repair."}
   - interval: 1m
     input_series:
+      - {series: 'sharevault_group_undecodable_stripes{site="a",group="0"}', values: 0+0x150}
+      - {series: 'sharevault_group_undecodable_retained_stripes{site="a",group="0"}', values: 0+0x59 5+0x90}
+    alert_rule_test:
+      - {alertname: SharevaultStripesUndecodable, eval_time: 59m}
+      - alertname: SharevaultStripesUndecodable
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: "a", group: "0"}
+            exp_annotations: {summary: "Group 0 in a has stripes beyond local repair."}
+  - interval: 1m
+    input_series:
       - {series: 'sharevault_group_needs_map_change{site="a",group="0"}', values: 0+0x59 1+0x90}
     alert_rule_test:
       - {alertname: SharevaultMapChangeNeeded, eval_time: 59m}
@@ -322,14 +333,14 @@ tests:
             exp_annotations: {summary: "The reachable nodes cannot put every key."}
   - interval: 1m
     input_series:
-      - {series: 'sharevault_node_sync_seconds{site="a",group="0",rack="3"}', values: 1.4+0x59 2+0x90}
+      - {series: 'sharevault_node_sync_seconds{site="a",group="0",rack="3"}', values: 0.7+0x59 1+0x90}
     alert_rule_test:
       - {alertname: SharevaultDisksSlow, eval_time: 59m}
       - alertname: SharevaultDisksSlow
         eval_time: 100m
         exp_alerts:
           - exp_labels: {severity: warning, site: "a"}
-            exp_annotations: {summary: "Nodes in a need over 1.5 s for a sync."}
+            exp_annotations: {summary: "Nodes in a need over 0.8 s for a sync."}
   - interval: 1m
     input_series:
       - {series: 'sharevault_map_server_up{server="2"}', values: 1+0x59 0+0x90}

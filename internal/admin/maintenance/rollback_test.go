@@ -46,13 +46,33 @@ func TestFourthNewDiskOfAGroupNeedsConsentUnlessOtherGroupsAreCurrent(t *testing
 	}
 	require.NoError(t, r.checkNewDisks(clusterMap, running))
 
-	// Two suspended groups lack the writes of their pair.
-	state := suspension.State{Term: 2, Phase: suspension.PhaseActive, Sites: 0b110, TopologyTerm: 1}
-	for _, group := range running.Groups[1:] {
-		state.Topology.Groups.AddGroup(group.ID)
-		for _, node := range group.Nodes {
-			node.Suspension.State = state
+	// Two suspended groups lack the writes of their pair, whether or not they know of their suspension.
+	armed := suspension.State{Term: 1, Phase: suspension.PhaseClosed, TopologyTerm: 1}
+	for site := range clusterMap.Sites {
+		armed.Topology.Regions[site] = uint8(1 + site%3)
+	}
+	for _, group := range running.Groups {
+		armed.Topology.Groups.AddGroup(group.ID)
+	}
+	clusterMap.Ranges = [][placement.StripeCount]placement.GroupID{{0, 1, 2, 3}}
+	active := armed
+	active.Term, active.Phase = 2, suspension.PhaseActive
+	active.Sites = active.Sites.Add(clusterMap.GetSite(1)).Add(clusterMap.GetSite(2))
+	for _, inside := range []suspension.State{active, armed} {
+		for _, isPartnerCaughtUp := range []bool{true, false} {
+			for _, group := range running.Groups[1:] {
+				for _, node := range group.Nodes {
+					node.IsCaughtUp, node.Suspension.State = isPartnerCaughtUp || group.ID != 3, active
+					if active.IsSuspended(clusterMap, group.ID) {
+						node.Suspension.State = inside
+					}
+				}
+			}
+			if err := r.checkNewDisks(clusterMap, running); isPartnerCaughtUp {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, mapsync.ErrRollbackRisk)
+			}
 		}
 	}
-	require.ErrorIs(t, r.checkNewDisks(clusterMap, running), mapsync.ErrRollbackRisk)
 }

@@ -218,6 +218,9 @@ func TestUnfinishedMoveNeedsSupportersInThePreviousGroups(t *testing.T) {
 	}
 	isSupporter := func(node placement.NodeID) bool { return node.Group >= 3 }
 	waiver := Waiver{OmittedGroups: []placement.GroupID{0, 1, 2}}
+	require.ErrorIs(t, checkSupporters(base, isSupporter, waiver), ErrRollbackRisk,
+		"an omitted map can have removed groups 3 and 4, and group 0 can have inherited from 1 and 2")
+	base.Groups[0].State = placement.GroupRemoved
 	require.NoError(t, checkSupporters(base, isSupporter, waiver))
 	base.Ranges[7][0] = 0
 	base.StartMove(7, 0, 4)

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,7 +68,8 @@ func TestGroupOfAPairWaitsForItsPartner(t *testing.T) {
 	service := New(Options{Map: placement.NewLiveMap(clusterMap), Self: placement.NodeID{Group: 2}})
 	replica := suspension.Replica{Register: suspension.Register{State: *active}, Merged: createMergeMark(clusterMap, active)}
 	for groups, expected := range map[string]EvidenceGap{
-		"--wccc": {}, "ccw-cc": {AbsentGroups: []placement.GroupID{3}, LacksDisks: true}, "ccr-cc": newAbsenceGap(3),
+		"--wccc": {}, "ccw-cc": {AbsentGroups: []placement.GroupID{3}, LacksDisks: true},
+		"ccr-cc": {AbsentGroups: []placement.GroupID{3}, LacksDisks: true},
 		"--rrcc": {AbsentGroups: []placement.GroupID{0, 1}, LacksDisks: true},
 	} {
 		gap, err := service.findGap(clusterMap, active, createGroupEvidence(groups, replica))
@@ -125,5 +127,46 @@ func TestPartnerRestoresNoKeyRangeThatWasMovingDuringItsMerge(t *testing.T) {
 			Register: suspension.Register{State: *active}, Merged: createMergeMark(mergedMap, active),
 		})
 		require.Equal(t, expected, isRestoredByPartner(finished, active, 0, 2, evidence), mergedMap.Version)
+	}
+}
+
+// Without LacksDisks, the prompt of a forced recovery states that a loss needs two restored sites.
+func TestGapLacksDisksIfOneRollbackLosesAWrite(t *testing.T) {
+	clusterMap, _ := newSuspensionFixture(t)
+	const letters = "crw-"
+	for _, suspended := range []placement.StripeSet{0, 0b1, 0b11} {
+		quorums := []placement.StripeSet{0b0111, 0b1011, 0b1101, 0b1110}
+		if suspended == 0b11 {
+			quorums = append(quorums, 0b1100)
+		}
+		for combination := range 1 << (2 * placement.StripeCount) {
+			var groups string
+			var current, restarted placement.StripeSet
+			for stripe := range placement.StripeCount {
+				letter := letters[combination>>(2*stripe)&3]
+				if groups += string(letter); letter == 'c' {
+					current |= 1 << stripe
+				} else if letter == 'r' {
+					restarted |= 1 << stripe
+				}
+			}
+			gap := findRangeGap(clusterMap, 0, clusterMap.Ranges[0], suspended, createGroupEvidence(groups, suspension.Replica{}))
+			if len(gap.AbsentGroups) > 0 {
+				expected := slices.ContainsFunc(quorums, func(quorum placement.StripeSet) bool {
+					return quorum&current == 0 && (quorum&restarted).Count() <= 1
+				})
+				require.True(t, gap.LacksDisks || !expected, "%s with the suspended stripes %b", groups, suspended)
+				require.True(t, !gap.LacksDisks || expected || current.Count() == 1, "%s with the suspended stripes %b", groups, suspended)
+			}
+		}
+	}
+}
+
+func TestGapLacksDisksIfOneRollbackHidesASuspension(t *testing.T) {
+	clusterMap, state := newSuspensionFixture(t)
+	for groups, expected := range map[string]bool{"ccr---": true, "rr----": true, "ccrr--": false, "--rrrr": false} {
+		gap := findStateGap(clusterMap, state, createGroupEvidence(groups, suspension.Replica{}))
+		require.NotEmpty(t, gap.AbsentGroups, groups)
+		require.Equal(t, expected, gap.LacksDisks, groups)
 	}
 }

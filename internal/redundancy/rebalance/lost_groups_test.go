@@ -2,6 +2,8 @@ package rebalance
 
 import (
 	"context"
+	"fmt"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -45,14 +47,12 @@ func TestLossNeedsTwoCaughtUpGroupsOfEachKeyRange(t *testing.T) {
 	require.NoError(t, err)
 	next := current.CreateSuccessor()
 	next.Groups[3].State = placement.GroupRemoved
-	suspendedCount := 0
+	var state suspension.State
 	checkLoss := func(change Change, caughtUpCounts ...int) error {
 		r := &runner{Session: &Session{current: current}, Options: Options{Change: change}}
 		r.call = func(_ context.Context, node placement.NodeID, _ protocol.Request, reply codec.Message) error {
-			if int(node.Member) >= caughtUpCounts[node.Group] {
-				return &transport.RemoteError{Message: errNotReady.Error()}
-			}
-			reply.(*suspension.Report).IsSuspended = int(node.Group) < suspendedCount
+			status := reply.(*suspension.Status)
+			status.IsReady, status.State = int(node.Member) < caughtUpCounts[node.Group], state
 			return nil
 		}
 		return r.checkRollbackRisk(t.Context(), next)
@@ -60,6 +60,31 @@ func TestLossNeedsTwoCaughtUpGroupsOfEachKeyRange(t *testing.T) {
 	require.NoError(t, checkLoss(Change{}, 6, 6, 0))
 	require.ErrorIs(t, checkLoss(Change{IsForced: true}, 10, 5, 5), mapsync.ErrRollbackRisk)
 	require.NoError(t, checkLoss(Change{AcceptsDataLoss: true}, 0, 0, 0))
-	suspendedCount = placement.SuspendedStripeCount
+
+	state = suspension.State{Term: 1, Phase: suspension.PhaseClosed, TopologyTerm: 1}
+	for group := range placement.GroupID(len(current.Groups)) {
+		state.Topology.Groups.AddGroup(group)
+		state.Topology.Regions[group] = uint8(1 + group/2)
+	}
+	require.NoError(t, checkLoss(Change{}, 10, 10, 10))
+	require.ErrorContains(t, checkLoss(Change{}, 10, 10, 0), "too few sites confirm")
+	state.Term, state.Phase, state.Sites = 2, suspension.PhaseActive, 0b11
 	require.ErrorIs(t, checkLoss(Change{}, 10, 10, 0), mapsync.ErrRollbackRisk)
+}
+
+func TestLossThatBreaksTheRegionLimitNeedsItsOwnConsent(t *testing.T) {
+	sites, groups := make([]placement.Site, 5), make([]placement.Group, 5)
+	for index, region := range "aaabb" {
+		sites[index], groups[index].Site = placement.Site{Name: strconv.Itoa(index), Region: string(region)}, index
+		for member := range placement.GroupSize {
+			groups[index].Addresses[member] = fmt.Sprintf("n%d-%d.example.com:8201", index, member)
+		}
+	}
+	current, err := placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
+	require.NoError(t, err)
+	require.NoError(t, Change{Lost: Selection{Sites: []string{"0"}}}.applyTo(current.CreateSuccessor()))
+	change := Change{Lost: Selection{Sites: []string{"4"}}, IsForced: true, AcceptsDataLoss: true}
+	require.ErrorContains(t, change.applyTo(current.CreateSuccessor()), "--exceed-region-limit")
+	change.ExceedsRegionLimit = true
+	require.NoError(t, change.applyTo(current.CreateSuccessor()))
 }

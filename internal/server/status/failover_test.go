@@ -1,6 +1,7 @@
 package status_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,5 +42,15 @@ func TestSummaryFollowsAFailover(t *testing.T) {
 	require.Zero(t, report.WriteTolerance.SiteCount)
 
 	c.RemoveSites(1, 4, 7, 10)
-	require.Zero(t, *c.Summarize().ReadableFraction, "one region alone answers no read")
+	pairCount := 0
+	for _, primaries := range c.Map.Ranges {
+		if !slices.ContainsFunc(primaries[:], func(group placement.GroupID) bool { return group%3 == 1 }) {
+			pairCount++
+		}
+	}
+	report = c.Summarize()
+	require.Equal(t, float64(pairCount)/placement.RangeCount, *report.ReadableFraction, "one region answers only as a pair")
+	require.Equal(t, status.StateDown, report.Summary.State)
+	state.Term, state.Phase, state.Sites = 3, suspension.PhaseClosed, 0
+	require.Zero(t, *summarizeState().ReadableFraction, "one region alone answers no other read")
 }

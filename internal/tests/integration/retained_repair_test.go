@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -142,7 +143,7 @@ func TestHandoffsOfRetainedVersionsReturn(t *testing.T) {
 	})
 }
 
-func TestLostRetainedStripeLeavesTheClusterHealthy(t *testing.T) {
+func TestLostRetainedStripeIsReportedUntilItsRebuild(t *testing.T) {
 	runCluster(t, clusterOptions{repairDelay: noRepair}, func(t *testing.T, c *cluster) {
 		secrets := c.createRetainingPaths(1)
 		layout := c.getLayout(secrets.listPaths()[0])
@@ -151,9 +152,17 @@ func TestLostRetainedStripeLeavesTheClusterHealthy(t *testing.T) {
 		c.waitForReport("the stripe is lost", func(report *status.Report) bool { return report.UndecodableStripeCount == 1 })
 		c.writeSecrets(c.client, secrets)
 		report := c.waitForReport("only the retained stripe is lost", func(report *status.Report) bool {
-			return report.IsHealthy && report.UndecodableRetainedCount == 1
+			return hasOnlyLostRetainedStripes(report) && report.UndecodableRetainedCount == 1
 		})
 		require.Contains(t, report.Groups[layout.Primaries[0]].DescribeState(), "1 stripes of retained versions")
+		require.False(t, report.IsHealthy)
 		c.verifySecrets(c.client, secrets)
+		c.runRebuild()
+		c.waitUntilHealthy()
 	})
+}
+
+func hasOnlyLostRetainedStripes(report *status.Report) bool {
+	return report.UndecodableRetainedCount > 0 && report.HandedOffStripeCount == 0 &&
+		!slices.ContainsFunc(report.Groups, func(group status.Group) bool { return group.Problem != "" })
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
+	"github.com/wayward-custody/sharevault/internal/redundancy/rebuild"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/storage/store/storetest"
@@ -194,9 +195,12 @@ func TestLostRetainedVersionBlocksNoOperatorTask(t *testing.T) {
 			c.waitUntilUndecodable((site + 1) * len(secrets))
 		}
 		c.writeSecrets(c.client, secrets)
-		c.waitUntilHealthy()
+		c.waitForReport("only retained stripes are lost", hasOnlyLostRetainedStripes)
 		_, err := c.client.GetVersion(t.Context(), secrets.listPaths()[0], 1)
 		require.ErrorAs(t, err, new(*client.UnreadableError))
+		lostVersions := c.runRebuild().LostVersions
+		require.Len(t, lostVersions, len(secrets))
+		require.Contains(t, lostVersions, rebuild.LostVersion{Path: secrets.listPaths()[0], Version: 1})
 
 		// Group 0 must pass on a stripe of which it has no item.
 		operator.addGroup(0)
