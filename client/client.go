@@ -179,7 +179,7 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 		return Metadata{}, err
 	}
 	defer c.limiter.ReleaseSlot(ctx, admission.ClassWrite)
-	if command.Kind == register.CommandPut || command.Change.MaxVersions != nil {
+	if command.Change.MaxVersions != nil {
 		var err error
 		if command.Policy, err = c.getCommandPolicy(ctx); err != nil {
 			return Metadata{}, err
@@ -226,32 +226,39 @@ func newWriteMetadata(result *register.WriterResult, createdAt register.Timestam
 	return metadata
 }
 
-// attemptWrite runs one writer under a new write ID, and another if a rotation retires its key meanwhile.
+// attemptWrite runs one writer under a new write ID, and another if its key or its policy is replaced meanwhile.
 func (c *Client) attemptWrite(ctx context.Context, path string, command register.Command, createSplit splitFunc) (register.WriterResult, error) {
 	for {
 		_, _ = rand.Read(command.WriteID[:]) // crypto/rand.Read never returns an error.
 		if createSplit == nil {
 			return c.runWriter(ctx, path, command, nil), nil
 		}
-		if result, err := c.runSealedWriter(ctx, path, command, createSplit); !errors.Is(err, errKeyRetired) {
+		if result, err := c.runSealedWriter(ctx, path, command, createSplit); !errors.Is(err, errKeyRetired) &&
+			!errors.Is(err, errPolicyChanged) {
 			return result, err
 		}
 	}
 }
 
 // runSealedWriter checks its key again once the items are durable. From then on, the removal of
-// that key finds the write as an undecided one, however long this process pauses.
+// that key finds the write as an undecided one, however long this process pauses. A put also checks its policy then.
+// After a later pause, the register prefers the policy of any put that has intervened.
 func (c *Client) runSealedWriter(ctx context.Context, path string, command register.Command, createSplit splitFunc) (register.WriterResult, error) {
 	ring, err := c.getSealingRing(ctx)
 	if err != nil {
 		return register.WriterResult{}, err
+	}
+	if command.Kind == register.CommandPut {
+		if command.Policy, err = c.getCommandPolicy(ctx); err != nil {
+			return register.WriterResult{}, err
+		}
 	}
 	split, err := createSplit(ring, &command.WriteID)
 	if err != nil {
 		return register.WriterResult{}, err
 	}
 	defer split.Clear()
-	checkKey := sync.OnceValue(func() error { return c.checkSealedKey(ctx, ring) })
+	checkKey := sync.OnceValue(func() error { return c.checkSealedWrite(ctx, ring, &command) })
 	writeContext, cancel := coordinator.WithCallerCheck(ctx, func(context.Context) error { return checkKey() })
 	defer cancel()
 	result := c.runWriter(writeContext, path, command, split)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	minVersionRetention = time.Second
 	maxVersionRetention = time.Duration(register.MaxRetention) * time.Microsecond
 )
+
+var errPolicyChanged = errors.New("the policy has changed during the put")
 
 // Policy holds the settings that apply to all paths. The HTTP API calls it the configuration of the mount.
 type Policy struct {
@@ -55,6 +58,7 @@ const (
 	fieldMaxVersions policyField = iota
 	fieldRequiresCAS
 	fieldRetentionMicroseconds
+	policyFieldCount
 )
 
 func (f policyField) getKey() signedset.Key {
@@ -70,13 +74,9 @@ func (f policyField) readValue(set *signedset.Replica, limit uint64) (value uint
 }
 
 func (f policyField) planEntry(set *signedset.Replica, value uint64) signedset.Content {
-	content := signedset.Content{Key: f.getKey(), Version: 1, Payload: binary.AppendUvarint(nil, value)}
-	if entry := set.GetEntry(content.Key); entry != nil {
-		content.Version += entry.Version
-	}
 	// The read may have missed an interrupted change, but the clock exceeds its version.
-	content.Version = max(content.Version, uint64(time.Now().UnixMilli()))
-	return content
+	version := max(getPolicyVersion(set)+1, uint64(time.Now().UnixMilli()))
+	return signedset.Content{Key: f.getKey(), Version: version, Payload: binary.AppendUvarint(nil, value)}
 }
 
 func (c *Client) decodePolicy(set *signedset.Replica) Policy {
@@ -101,13 +101,27 @@ func (c *Client) GetPolicy(ctx context.Context, maxAge time.Duration) (Policy, e
 	return state.policy, nil
 }
 
+// getPolicyVersion returns the highest version of the fields in set. Each change exceeds the one that it has read.
+func getPolicyVersion(set *signedset.Replica) (version uint64) {
+	for field := range policyFieldCount {
+		if entry := set.GetEntry(field.getKey()); entry != nil {
+			version = max(version, entry.Version)
+		}
+	}
+	return version
+}
+
 // getCommandPolicy returns the policy of a command that starts now.
 func (c *Client) getCommandPolicy(ctx context.Context) (register.Policy, error) {
-	policy, err := c.GetPolicy(ctx, MaxPolicyAge)
+	state, err := c.getReference(ctx, time.Now().Add(-MaxPolicyAge))
+	if err != nil {
+		return register.Policy{}, err
+	}
+	policy := &state.policy
 	return register.Policy{
 		MaxVersions: uint8(policy.GetVersionLimit(Settings{})), RequiresCAS: policy.RequiresCAS,
-		Retention: register.Timestamp(policy.VersionRetention.Microseconds()),
-	}, err
+		Retention: register.Timestamp(policy.VersionRetention.Microseconds()), Version: state.policyVersion,
+	}, nil
 }
 
 // UpdatePolicy applies change to this client's later writes, and within [MaxPolicyAge] to those of all others. It

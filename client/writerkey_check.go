@@ -56,6 +56,7 @@ type referenceState struct {
 	entry         *signedset.Entry
 	table         *earlierTable
 	policy        Policy
+	policyVersion uint64
 	readStartTime time.Time
 	// mayHaveEnded is true if a declaration may have ended with a retired authority.
 	mayHaveEnded bool
@@ -162,14 +163,18 @@ func newRingError(cause error) error {
 		ErrUnavailable, ErrUnauthenticated, cause)
 }
 
-// checkSealedKey returns nil if the active key of ring was still in use [writerkey.MaxReferenceAge] before the call.
-func (c *Client) checkSealedKey(ctx context.Context, ring *writerkey.Ring) error {
+// checkSealedWrite returns nil if the active key of ring, and the policy of a put, were still in use
+// [writerkey.MaxReferenceAge] before the call.
+func (c *Client) checkSealedWrite(ctx context.Context, ring *writerkey.Ring, command *register.Command) error {
 	state, err := c.getReference(ctx, time.Now().Add(-writerkey.MaxReferenceAge))
 	if err != nil {
 		return err
 	}
 	if state.checkRing(ring, c.clusterID) != nil {
 		return errKeyRetired
+	}
+	if command.Kind == register.CommandPut && command.Policy.Version < state.policyVersion {
+		return errPolicyChanged
 	}
 	return nil
 }
@@ -216,6 +221,8 @@ func (c *Client) readReference(ctx context.Context, timeout time.Duration) (*ref
 	if err != nil {
 		return nil, err
 	}
+	// The version is read first, so that it is never newer than the fields.
+	state.policyVersion = getPolicyVersion(c.keyReference.signedSet)
 	state.policy = c.decodePolicy(c.keyReference.signedSet)
 	c.keyReference.current.Store(state)
 	return state, nil

@@ -199,7 +199,7 @@ func (s *State) Apply(command *Command) Outcome {
 	case CommandExpire:
 		s.applyExpiry(command)
 	default:
-		return s.applyOnce(command)
+		return s.applyOnce(s.Puts.updatePolicy(command))
 	}
 	return Outcome{Status: StatusApplied, Version: s.Version}
 }

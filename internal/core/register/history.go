@@ -45,13 +45,15 @@ type History struct {
 	// DestroyedAt is the voters' time of the last destroy or purge under record format 9 and above, or 0.
 	DestroyedAt Timestamp
 	Settings    Settings
+	Puts        PutHistory
 }
 
 // Code implements [codec.Message].
 func (h *History) Code(c *codec.Codec) {
 	hasDestroyedVersion, hasSettings := h.DestroyedVersion != 0, h.Settings != Settings{}
 	hasDestroyTime := h.DestroyedAt != 0 // Format 8 has no third flag.
-	c.Flags(&hasDestroyedVersion, &hasSettings, &hasDestroyTime)
+	hasPuts := h.Puts != PutHistory{}
+	c.Flags(&hasDestroyedVersion, &hasSettings, &hasDestroyTime, &hasPuts)
 	codec.List(c, &h.Retained, (*RetainedVersion).Code)
 	c.Require(len(h.Retained) <= MaxVersionCount)
 	codec.Uint(c, &h.LatestSince)
@@ -63,6 +65,9 @@ func (h *History) Code(c *codec.Codec) {
 	}
 	if hasDestroyTime {
 		codec.Uint(c, &h.DestroyedAt)
+	}
+	if hasPuts {
+		h.Puts.Code(c)
 	}
 }
 
@@ -79,7 +84,7 @@ func (h *History) isLogicallyEqual(other *History) bool {
 
 func (h *History) hasEqualScalars(other *History) bool {
 	return h.LatestSince == other.LatestSince && h.DestroyedVersion == other.DestroyedVersion &&
-		h.DestroyedAt == other.DestroyedAt && h.Settings == other.Settings
+		h.DestroyedAt == other.DestroyedAt && h.Settings == other.Settings && h.Puts == other.Puts
 }
 
 // selectVersion returns version among latest and history, which may be nil. Version 0 selects latest. The

@@ -43,19 +43,21 @@ func (r *Rollback) Code(c *codec.Codec) {
 
 // applyChange applies a put, delete, undelete or change of the settings whose conditions s meets.
 func (s *State) applyChange(command *Command) {
-	revision, rollback := s.Revision, s.Rollback
+	previous, revision, rollback, puts := s.Value, s.Revision, s.Rollback, s.Puts
 	if revision.Number == 0 && s.Version == 0 && s.Settings.Revision == 0 {
 		revision.Incarnation = max(getTag(command.WriteID), 1)
 	}
 	switch command.Kind {
 	case CommandPut:
 		s.applyPut(command)
+		s.Puts.recordPut(&previous, &s.Value, command.Policy)
 	case CommandUndelete:
 		s.applyUndelete(command)
 	case CommandConfigure:
 		s.applyConfiguration(command)
 	default:
 		s.applyDelete(command)
+		s.Puts.AbsentSince, s.Puts.AbsentUntil = puts.AbsentSince, puts.AbsentUntil // A purge has cleared them.
 	}
 	if command.RollbackTarget != 0 {
 		rollback = Rollback{TargetTime: command.RollbackTarget, Version: s.Version, IsDeleted: !s.IsReadable()}

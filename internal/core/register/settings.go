@@ -33,6 +33,8 @@ type Policy struct {
 	RequiresCAS bool
 	// Retention is the time in microseconds for which a replaced version is kept, or 0 for [DefaultRetention].
 	Retention Timestamp
+	// Version rises with each change of the policy, and is 0 before the first. See [PutHistory.Policy].
+	Version uint64
 }
 
 // Code implements [codec.Message].
@@ -40,6 +42,7 @@ func (p *Policy) Code(c *codec.Codec) {
 	codec.Index(c, &p.MaxVersions, MaxVersionCount+1)
 	c.Bool(&p.RequiresCAS)
 	codec.Index(c, &p.Retention, MaxRetention+1)
+	codec.Uint(c, &p.Version)
 }
 
 // Settings holds the settings of one path.
