@@ -16,6 +16,8 @@ type VersionInfo struct {
 	CreatedAt time.Time
 	// PutAt is the time of the put, by the clocks of the nodes. It is zero if an earlier release has not recorded it.
 	PutAt time.Time
+	// WriterTime is the writer's clock at the put. It differs from CreatedAt if an import has kept that.
+	WriterTime time.Time
 	// ReplacedAt is the time of the next put, by the clocks of the nodes. It is zero for the latest.
 	ReplacedAt time.Time
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
@@ -23,7 +25,7 @@ type VersionInfo struct {
 	Deletion  DeletionKind
 	// ExpiresAt is the time from which the shares are erased, or zero if they are kept or already erased.
 	ExpiresAt time.Time
-	// PutID identifies the put that created the version. See [VersionInfo.HasMarker].
+	// PutID identifies the put that created the version. See [VersionInfo.IsRollbackCopy].
 	PutID [16]byte
 }
 
@@ -44,9 +46,12 @@ type History struct {
 	DestroyedVersion uint64
 	// DestroyedAt is the time of the last destroy or purge, by the clocks of the nodes. It is zero if only an
 	// earlier release has applied one.
-	DestroyedAt  time.Time
-	Revision     Revision
-	LastRollback Rollback
+	DestroyedAt time.Time
+	// The path was unwritten or purged from AbsentSince until the put at AbsentUntil, by the clocks of the nodes.
+	// Both are zero if that is unknown, or the path is at version 1. AbsentSince is also zero if it was unwritten.
+	AbsentSince, AbsentUntil time.Time
+	Revision                 Revision
+	LastRollback             Rollback
 }
 
 // GetHistory returns the retained versions and the settings of path. It needs only the right to read, and
@@ -75,6 +80,8 @@ func newHistory(state *register.State) History {
 		Settings: newSettings(state), DestroyedVersion: state.DestroyedVersion, Revision: Revision(state.Revision),
 		LastPutAt: convertOptionalTimestamp(state.GetLastPutTime()), LastRollback: newRollback(state.Rollback),
 		DestroyedAt: convertOptionalTimestamp(state.DestroyedAt),
+		AbsentSince: convertOptionalTimestamp(state.Puts.AbsentSince),
+		AbsentUntil: convertOptionalTimestamp(state.Puts.AbsentUntil),
 	}
 	if state.Version != 0 && state.Deletion != register.DeletionPurged {
 		history.Versions = append(history.Versions, newVersionInfo(&state.Value))
@@ -94,7 +101,7 @@ func newHistory(state *register.State) History {
 func newVersionInfo(value *register.Value) VersionInfo {
 	info := VersionInfo{
 		Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt), PutID: value.GetPayloadWriteID(),
-		PutAt: convertOptionalTimestamp(value.PutAt),
+		PutAt: convertOptionalTimestamp(value.PutAt), WriterTime: convertTimestamp(value.GetWriterTime()),
 	}
 	if !value.IsReadable() {
 		info.DeletedAt, info.Deletion = convertTimestamp(value.DeletedAt), DeletionKind(value.Deletion)

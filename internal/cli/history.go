@@ -14,6 +14,7 @@ type versionReport struct {
 	Version      uint64    `json:"version"`
 	State        string    `json:"state"`
 	CreatedTime  time.Time `json:"created_time"`
+	PutTime      time.Time `json:"put_time,omitzero"`
 	ReplacedTime time.Time `json:"replaced_time,omitzero"`
 	DeletionTime time.Time `json:"deletion_time,omitzero"`
 	ExpiryTime   time.Time `json:"expiry_time,omitzero"`
@@ -26,7 +27,7 @@ func newVersionReport(info client.VersionInfo) versionReport {
 	} else if info.HasSecret() {
 		state = "deleted"
 	}
-	return versionReport{info.Version, state, info.CreatedAt, info.ReplacedAt, info.DeletedAt, info.ExpiresAt}
+	return versionReport{info.Version, state, info.CreatedAt, info.PutAt, info.ReplacedAt, info.DeletedAt, info.ExpiresAt}
 }
 
 func formatOptionalTime(value time.Time, layout string) string {

@@ -35,7 +35,7 @@ func newRollbackCommand() *cobra.Command {
 		Use:   "rollback --prefix PREFIX --to-time TIME",
 		Short: "Return the secrets below a prefix to their state at an earlier time",
 		Long: "Put the version of TIME again for each path at or below PREFIX that has changed since, and undelete each\n" +
-			"that was deleted since. Each change is a check-and-set, and the replaced value stays in the history. Stop\n" +
+			"that was deleted since. A path that changes meanwhile fails, and the replaced value stays in the history. Stop\n" +
 			"the faulty writer first. It prints each path that it changes or cannot restore, and exits with 0 only if\n" +
 			"there is none of the latter. Repeat the command to resume it. It needs read+write+history." + exitCodeHelp,
 		Example: "  sharevault rollback --prefix accounts --to-time 2026-03-01T12:00:00Z --dry-run",
@@ -60,12 +60,12 @@ func newRollbackCommand() *cobra.Command {
 	set, options := command.Flags(), &flags.options
 	set.StringVar(&options.Prefix, "prefix", "", `path or directory to restore; "/" selects all paths`)
 	set.TimeVar(&options.TargetTime, "to-time", time.Time{}, []string{time.RFC3339Nano},
-		"RFC 3339 time before the first faulty write, by the clock of its writer")
+		"RFC 3339 time before the first faulty write, by the clocks of the nodes")
 	set.BoolVar(&options.IsDryRun, "dry-run", false, "print the changes, and make none")
 	set.BoolVar(&options.DeletesCreated, "delete-created", false,
 		"delete, reversibly, each path that had no secret at TIME")
 	set.BoolVar(&options.OverwritesLaterWrites, "overwrite", false,
-		"also restore a path again that was written after an earlier run had restored it")
+		"also change a path again that was written after an earlier run had changed it")
 	set.Float64Var(&flags.limits.Rate, "rate", 0, "most paths per second; 0 means no limit")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("prefix"), command.MarkFlagRequired("to-time")))
 	command.MarkFlagsMutuallyExclusive("dry-run", "checkpoint")

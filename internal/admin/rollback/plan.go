@@ -21,7 +21,7 @@ const (
 	OutcomeDeleted bulk.Outcome = "deleted"
 )
 
-// maxClockError bounds the difference between the writer's and the nodes' time of a put that a plan accepts.
+// maxClockError bounds the difference between the writer's and the nodes' time of a put with right clocks.
 const maxClockError = 2 * time.Second
 
 // ErrNotRestorable reports a path whose secret of the target time is erased, or is unknown.
@@ -29,47 +29,74 @@ var ErrNotRestorable = errors.New("cannot be restored")
 
 // Step is what returns one path to its state of the target time.
 type Step struct {
-	Path    string       `json:"path"`
-	Outcome bulk.Outcome `json:"outcome"`
-	// LatestVersion is the condition of the change.
-	LatestVersion uint64 `json:"latest_version"`
+	Path          string       `json:"path"`
+	Outcome       bulk.Outcome `json:"outcome"`
+	LatestVersion uint64       `json:"latest_version"`
 	// SourceVersion holds the secret to restore, or is 0.
 	SourceVersion uint64 `json:"source_version,omitempty"`
-	// needsUndelete is true if SourceVersion is soft-deleted.
-	needsUndelete bool
-}
-
-// getMarker returns the marker of each put that restores the secret of targetTime.
-func getMarker(targetTime time.Time) string {
-	return fmt.Sprint("rollback to ", targetTime.UnixMicro())
+	// revision is the condition of the change.
+	revision client.Revision
 }
 
 // planStep decides a path from its history, which has at least one version.
 func planStep(path string, history *client.History, options *Options) (Step, error) {
-	latest, targetTime := history.Versions[0], options.TargetTime
-	step := Step{Path: path, Outcome: OutcomeUnchanged, LatestVersion: latest.Version}
-	markedIndex := slices.IndexFunc(history.Versions, func(v client.VersionInfo) bool {
-		return v.HasMarker(path, getMarker(targetTime))
-	})
-	if !options.OverwritesLaterWrites && (markedIndex > 0 || markedIndex == 0 && !latest.IsReadable()) {
-		return step, fmt.Errorf("%w: an earlier run restored it as version %d, and a put or a delete has followed; "+
-			"--overwrite restores it again", client.ErrConflict, history.Versions[markedIndex].Version)
+	latest := history.Versions[0]
+	step := Step{Path: path, Outcome: OutcomeUnchanged, LatestVersion: latest.Version, revision: history.Revision}
+	earlier, hasEarlierRun := findEarlierRun(path, history, options.TargetTime)
+	if hasEarlierRun && earlier.Version == latest.Version && earlier.IsDeleted != latest.IsReadable() {
+		return step, nil
 	}
-	source, err := findSource(path, history, targetTime)
+	source, err := findSource(path, history, options.TargetTime)
 	switch {
 	case err != nil:
-		return step, err
 	case source == nil && !latest.IsReadable():
+		return step, nil
 	case source == nil && options.DeletesCreated:
 		step.Outcome = OutcomeDeleted
 	case source == nil:
 		step.Outcome = OutcomeKept
+		return step, nil
 	case !source.HasSecret():
-		return step, fmt.Errorf("%w: version %d is erased", ErrNotRestorable, source.Version)
+		err = fmt.Errorf("%w: version %d is erased", ErrNotRestorable, source.Version)
 	case source.Version != latest.Version || !latest.IsReadable():
-		step.Outcome, step.SourceVersion, step.needsUndelete = OutcomeRestored, source.Version, !source.IsReadable()
+		step.Outcome, step.SourceVersion = OutcomeRestored, source.Version
+	default:
+		return step, nil
 	}
-	return step, nil
+	if hasEarlierRun && !options.OverwritesLaterWrites {
+		err = fmt.Errorf("%w: an earlier run has left it at version %d, and a put, a delete or an undelete has followed; "+
+			"--overwrite changes it again", client.ErrConflict, earlier.Version)
+	}
+	return step, err
+}
+
+// findEarlierRun returns the state in which a rollback to targetTime has left the path. If an earlier release has
+// run that rollback, or one to another time has followed, only its copy shows it.
+func findEarlierRun(path string, history *client.History, targetTime time.Time) (_ client.Rollback, isFound bool) {
+	if last := history.LastRollback; last.TargetTime.UnixMicro() == targetTime.UnixMicro() {
+		return last, true
+	}
+	for _, version := range history.Versions {
+		if version.IsRollbackCopy(path, targetTime) {
+			return client.Rollback{TargetTime: targetTime, Version: version.Version}, true
+		}
+	}
+	return client.Rollback{}, false
+}
+
+// getPutTime returns the nodes' time of the put of version, or its creation time if an earlier release has put it.
+func getPutTime(version *client.VersionInfo) time.Time {
+	if version.PutAt.IsZero() {
+		return version.CreatedAt
+	}
+	return version.PutAt
+}
+
+// isPutBy reports whether version existed at targetTime. The displayed time of a version precedes the nodes' time by
+// the duration of its put, so that exact time also selects it.
+func isPutBy(version *client.VersionInfo, targetTime time.Time) bool {
+	delay := getPutTime(version).Sub(targetTime)
+	return delay <= 0 || delay <= maxClockError && version.CreatedAt.Equal(targetTime)
 }
 
 // findSource returns the highest version with the secret that was readable at targetTime, or nil if none was.
@@ -77,21 +104,22 @@ func findSource(path string, history *client.History, targetTime time.Time) (*cl
 	versions := history.Versions
 	// The put of an earlier run may have evicted the original.
 	index := slices.IndexFunc(versions, func(v client.VersionInfo) bool {
-		return v.HasSecret() && v.HasMarker(path, getMarker(targetTime))
+		return v.HasSecret() && v.IsRollbackCopy(path, targetTime)
 	})
 	if index >= 0 {
 		return &versions[index], nil
 	}
-	index = slices.IndexFunc(versions, func(v client.VersionInfo) bool { return !v.CreatedAt.After(targetTime) })
-	if err := checkClocks(history, index, targetTime); err != nil {
+	index = slices.IndexFunc(versions, func(v client.VersionInfo) bool { return isPutBy(&v, targetTime) })
+	if err := checkClocks(versions, index, targetTime); err != nil {
 		return nil, err
 	}
-	switch oldest := versions[len(versions)-1]; {
-	case index < 0 && oldest.Version == 1:
+	wasAbsent := !history.AbsentSince.After(targetTime) && history.AbsentUntil.After(targetTime)
+	switch oldest := &versions[len(versions)-1]; {
+	case index < 0 && (oldest.Version == 1 || wasAbsent):
 		return nil, nil
 	case index < 0:
 		return nil, fmt.Errorf("%w: the oldest retained version, %d, is from %s",
-			ErrNotRestorable, oldest.Version, oldest.CreatedAt.Format(time.RFC3339Nano))
+			ErrNotRestorable, oldest.Version, getPutTime(oldest).Format(time.RFC3339Nano))
 	}
 	source := &versions[index]
 	switch {
@@ -106,35 +134,35 @@ func findSource(path string, history *client.History, targetTime time.Time) (*cl
 	return source, nil
 }
 
-// checkClocks returns an error if the nodes' clocks contradict that the version at index, or none if that is -1,
-// was the latest at targetTime. An import that keeps the creation times has the effect of a slow clock.
-func checkClocks(history *client.History, index int, targetTime time.Time) error {
-	versions := history.Versions
-	// getPutTime returns a lower bound by the nodes' clocks, or zero. It is exact unless a gap precedes the version.
-	getPutTime := func(index int) time.Time {
-		if index == 0 && !history.LastPutAt.IsZero() {
-			return history.LastPutAt
-		} else if index+1 < len(versions) {
+// checkClocks returns an error if two clocks disagree that the version at index, or none if that is -1, was the
+// latest at targetTime.
+func checkClocks(versions []client.VersionInfo, index int, targetTime time.Time) error {
+	// getInferredTime returns a lower bound on the nodes' time of a version without PutAt, or zero. It is exact
+	// unless a gap precedes the version.
+	getInferredTime := func(index int) time.Time {
+		if versions[index].PutAt.IsZero() && index+1 < len(versions) {
 			return versions[index+1].ReplacedAt
 		}
 		return time.Time{}
 	}
-	successorIndex, suspectIndex := index-1, -1
-	if index < 0 {
-		successorIndex = len(versions) - 1
-	}
-	if index >= 0 && getPutTime(index).After(targetTime.Add(maxClockError)) {
-		suspectIndex = index
-	} else if successorIndex >= 0 && (index < 0 || versions[successorIndex].Version == versions[index].Version+1) {
-		if putTime := getPutTime(successorIndex); !putTime.IsZero() && putTime.Before(targetTime.Add(-maxClockError)) {
-			suspectIndex = successorIndex
+	switch {
+	case index < 0:
+		return nil
+	// The operator may have taken targetTime from the fast clock of the faulty writer.
+	case versions[index].WriterTime.After(targetTime):
+		return newClockError(versions[index].Version, versions[index].WriterTime, versions[index].PutAt)
+	case getInferredTime(index).After(targetTime.Add(maxClockError)):
+		return newClockError(versions[index].Version, versions[index].CreatedAt, getInferredTime(index))
+	case index > 0 && versions[index-1].Version == versions[index].Version+1:
+		if putTime := getInferredTime(index - 1); !putTime.IsZero() && putTime.Before(targetTime.Add(-maxClockError)) {
+			return newClockError(versions[index-1].Version, versions[index-1].CreatedAt, putTime)
 		}
 	}
-	if suspectIndex < 0 {
-		return nil
-	}
+	return nil
+}
+
+func newClockError(version uint64, writerTime, nodeTime time.Time) error {
 	return fmt.Errorf("%w: its writer dates version %d at %s, and the nodes at %s; "+
 		"choose a time outside that interval, or restore a version by its number",
-		ErrNotRestorable, versions[suspectIndex].Version, versions[suspectIndex].CreatedAt.Format(time.RFC3339Nano),
-		getPutTime(suspectIndex).Format(time.RFC3339Nano))
+		ErrNotRestorable, version, writerTime.Format(time.RFC3339Nano), nodeTime.Format(time.RFC3339Nano))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 )
 
 func TestPlanStep(t *testing.T) {
@@ -40,7 +41,7 @@ func TestPlanStep(t *testing.T) {
 		"created later":              {versions{newVersion(1, 110, 0, 0, 0)}, kept},
 		"deleted before, then put":   {versions{latest, newVersion(8, 10, 200, 20, soft)}, kept},
 		"deleted later": {
-			versions{newVersion(9, 10, 0, 120, soft)}, Step{Outcome: OutcomeRestored, SourceVersion: 9, needsUndelete: true},
+			versions{newVersion(9, 10, 0, 120, soft)}, Step{Outcome: OutcomeRestored, SourceVersion: 9},
 		},
 		"gap after the target time": {
 			versions{latest, newVersion(2, 10, targetSecond+1, 0, 0)}, Step{Outcome: OutcomeRestored, SourceVersion: 2},
@@ -69,5 +70,37 @@ func TestPlanStep(t *testing.T) {
 			testCase.expected.LatestVersion = testCase.versions[0].Version
 			require.Equal(t, testCase.expected, actual)
 		})
+	}
+}
+
+func TestPlanDecidesByTheTimeOfTheNodes(t *testing.T) {
+	targetTime := time.Unix(1000, 0)
+	// The offsets are from the target time.
+	for name, testCase := range map[string]struct {
+		createdAt, writerTime, putAt time.Duration
+		// expected is empty for [ErrNotRestorable].
+		expected bulk.Outcome
+	}{
+		"backdated import":     {-time.Hour, time.Millisecond, time.Millisecond, OutcomeRestored},
+		"future-dated import":  {time.Hour, -time.Second, -time.Second, OutcomeUnchanged},
+		"slow writer":          {-time.Second, -time.Second, time.Millisecond, OutcomeRestored},
+		"displayed time":       {0, 0, time.Millisecond, OutcomeUnchanged},
+		"fast writer":          {time.Minute, time.Minute, -time.Second, ""},
+		"import at exact time": {0, time.Minute, time.Minute, OutcomeRestored},
+	} {
+		earlierTime := targetTime.Add(-2 * time.Hour)
+		history := client.History{Versions: []client.VersionInfo{{
+			Version: 2, CreatedAt: targetTime.Add(testCase.createdAt), WriterTime: targetTime.Add(testCase.writerTime),
+			PutAt: targetTime.Add(testCase.putAt),
+		}, {
+			Version: 1, CreatedAt: earlierTime, PutAt: earlierTime, ReplacedAt: targetTime.Add(testCase.putAt),
+		}}}
+		step, err := planStep("", &history, &Options{TargetTime: targetTime})
+		if testCase.expected == "" {
+			require.ErrorIs(t, err, ErrNotRestorable, name)
+			continue
+		}
+		require.NoError(t, err, name)
+		require.Equal(t, testCase.expected, step.Outcome, name)
 	}
 }

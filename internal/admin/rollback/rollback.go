@@ -1,7 +1,7 @@
 // Package rollback returns the secrets below a prefix to their state at an earlier time.
 //
-// Each path changes by a check-and-set on the version that its plan has read. A restoring put carries a marker
-// of the target time, so a repeated run recognizes it without any file, and changes nothing twice.
+// Each path changes by one command, which requires the revision that its plan has read, and records the target
+// time in the path. A repeated run therefore needs no file, and changes nothing twice.
 package rollback
 
 import (
@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/wayward-custody/sharevault/client"
@@ -23,16 +22,18 @@ type Store interface {
 	ScanPaths(ctx context.Context, options client.ScanOptions) (client.ScanPage, error)
 	GetHistory(ctx context.Context, path string) (client.History, error)
 	GetVersion(ctx context.Context, path string, version uint64) (client.Secret, error)
-	PutMarked(ctx context.Context, path string, value []byte, version uint64, marker string) (client.Metadata, error)
-	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
-	ApplyToVersions(ctx context.Context, path string, action client.Action, versions []uint64) (uint64, error)
+	GetRestorableVersion(ctx context.Context, path string, version uint64) (client.Secret, error)
+	PutForRollback(ctx context.Context, path string, value []byte, change client.RollbackChange) (client.Metadata, error)
+	ApplyForRollback(
+		ctx context.Context, path string, action client.Action, change client.RollbackChange,
+	) (client.Metadata, error)
 }
 
 // Options describe one rollback.
 type Options struct {
 	// Prefix selects the path of that name, and all below it. It is empty for all paths.
 	Prefix string
-	// TargetTime is compared with the clocks of the writers.
+	// TargetTime is compared with the clocks of the nodes.
 	TargetTime time.Time
 	// DeletesCreated soft-deletes each path that had no readable secret at TargetTime. Otherwise it is kept.
 	DeletesCreated bool
@@ -63,8 +64,7 @@ func (o *Options) CheckRights(peer *identity.Peer) error {
 
 type runner struct {
 	Options
-	store       Store
-	reportMutex sync.Mutex
+	store Store
 }
 
 // Run returns nil only if it has found a path, and each is in its state of the target time or is [OutcomeKept].
@@ -74,12 +74,14 @@ func Run(ctx context.Context, store Store, options Options, driver bulk.Options)
 	if err != nil {
 		return bulk.Progress{}, err
 	}
-	if options.TargetTime.After(time.Now()) {
-		return bulk.Progress{}, fmt.Errorf("the target time %s is in the future", options.TargetTime.Format(time.RFC3339))
+	if targetText := options.TargetTime.Format(time.RFC3339); options.TargetTime.After(time.Now()) {
+		return bulk.Progress{}, fmt.Errorf("the target time %s is in the future", targetText)
+	} else if options.TargetTime.UnixMicro() <= 0 {
+		return bulk.Progress{}, fmt.Errorf("the target time %s is not after 1970", targetText)
 	}
 	r := &runner{Options: options, store: store}
 	progress, err := bulk.Run(ctx, &bulk.Job[Step]{
-		PartCount: 1, ProcessItem: r.processPath, IsTransient: client.IsTransient,
+		PartCount: 1, ProcessItem: r.processPath, OnResult: r.reportStep, IsTransient: client.IsTransient,
 		ListPages: func(ctx context.Context, _ int, cursor string, emit func(bulk.Page[Step]) error) error {
 			return r.listPages(ctx, directory, cursor, emit)
 		},
@@ -123,16 +125,17 @@ func (r *runner) processPath(ctx context.Context, step *Step) (bulk.Outcome, err
 			err = planErr
 		}
 	}
-	isReported := err != nil && !client.IsTransient(err) || err == nil && step.Outcome != OutcomeUnchanged
-	if r.OnStep != nil && isReported && (step.Outcome != "" || err != nil) {
-		r.reportMutex.Lock()
-		defer r.reportMutex.Unlock()
-		r.OnStep(*step, err)
-	}
 	if err != nil {
 		return "", fmt.Errorf("%q: %w", step.Path, err)
 	}
 	return step.Outcome, nil
+}
+
+// reportStep receives the last result of processPath, whether or not its error is transient.
+func (r *runner) reportStep(step *Step, outcome bulk.Outcome, err error) {
+	if r.OnStep != nil && (err != nil || outcome != "" && outcome != OutcomeUnchanged) {
+		r.OnStep(*step, errors.Unwrap(err))
+	}
 }
 
 // planPath returns no outcome for a path without a version.
@@ -148,7 +151,8 @@ func (r *runner) planPath(ctx context.Context, path string) (Step, error) {
 	}
 	if purged, isPurged := errors.AsType[*client.DeletedError](err); isPurged {
 		history.Versions = []client.VersionInfo{{
-			Version: purged.Version, CreatedAt: purged.CreatedAt, DeletedAt: purged.DeletedAt, Deletion: purged.Kind,
+			Version: purged.Version, CreatedAt: purged.CreatedAt, PutAt: purged.PutAt,
+			DeletedAt: purged.DeletedAt, Deletion: purged.Kind,
 		}}
 	} else if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return Step{}, err
@@ -169,32 +173,27 @@ func (r *runner) attemptPath(ctx context.Context, step *Step) error {
 		*step = planned
 	}
 	var err error
-	switch {
+	switch change := (client.RollbackChange{TargetTime: r.TargetTime, Revision: step.revision}); {
 	case r.IsDryRun:
 	case step.Outcome == OutcomeDeleted:
-		_, err = r.store.ApplyAction(ctx, step.Path, client.ActionDelete, step.LatestVersion)
+		_, err = r.store.ApplyForRollback(ctx, step.Path, client.ActionDelete, change)
 	case step.Outcome == OutcomeRestored && step.SourceVersion == step.LatestVersion:
-		_, err = r.store.ApplyAction(ctx, step.Path, client.ActionUndelete, step.LatestVersion)
+		_, err = r.store.ApplyForRollback(ctx, step.Path, client.ActionUndelete, change)
 	case step.Outcome == OutcomeRestored:
-		err = r.copyVersion(ctx, step)
+		err = r.copyVersion(ctx, step, change)
 	}
 	return err
 }
 
-func (r *runner) copyVersion(ctx context.Context, step *Step) error {
-	if step.needsUndelete {
-		_, err := r.store.ApplyToVersions(ctx, step.Path, client.ActionUndelete, []uint64{step.SourceVersion})
-		if err != nil {
-			return err
-		}
-	}
-	secret, err := r.store.GetVersion(ctx, step.Path, step.SourceVersion)
+// copyVersion leaves a soft-deleted source deleted, so a put that fails has changed nothing.
+func (r *runner) copyVersion(ctx context.Context, step *Step, change client.RollbackChange) error {
+	secret, err := r.store.GetRestorableVersion(ctx, step.Path, step.SourceVersion)
 	if errors.Is(err, client.ErrNotFound) {
 		return fmt.Errorf("%w: version %d was removed during the rollback", client.ErrConflict, step.SourceVersion)
 	} else if err != nil {
 		return err
 	}
 	defer clear(secret.Value)
-	_, err = r.store.PutMarked(ctx, step.Path, secret.Value, step.LatestVersion, getMarker(r.TargetTime))
+	_, err = r.store.PutForRollback(ctx, step.Path, secret.Value, change)
 	return err
 }

@@ -2,7 +2,6 @@ package accesslog
 
 import (
 	"context"
-	"slices"
 
 	"github.com/wayward-custody/sharevault/client"
 )
@@ -10,8 +9,11 @@ import (
 // VersionStore is the part of [client.Client] that a rollback adds to a [Store].
 type VersionStore interface {
 	GetVersion(ctx context.Context, path string, version uint64) (client.Secret, error)
-	PutMarked(ctx context.Context, path string, value []byte, version uint64, marker string) (client.Metadata, error)
-	ApplyToVersions(ctx context.Context, path string, action client.Action, versions []uint64) (uint64, error)
+	GetRestorableVersion(ctx context.Context, path string, version uint64) (client.Secret, error)
+	PutForRollback(ctx context.Context, path string, value []byte, change client.RollbackChange) (client.Metadata, error)
+	ApplyForRollback(
+		ctx context.Context, path string, action client.Action, change client.RollbackChange,
+	) (client.Metadata, error)
 }
 
 // VersionClient is a [Client] that also records the operations of Versions.
@@ -39,12 +41,24 @@ func (c VersionClient) GetVersion(ctx context.Context, path string, version uint
 	return c.runRead(path, func() (client.Secret, error) { return c.Versions.GetVersion(ctx, path, version) })
 }
 
-// PutMarked is [client.Client.PutMarked].
-func (c VersionClient) PutMarked(
-	ctx context.Context, path string, value []byte, version uint64, marker string,
+// GetRestorableVersion is [client.Client.GetRestorableVersion].
+func (c VersionClient) GetRestorableVersion(ctx context.Context, path string, version uint64) (client.Secret, error) {
+	return c.runRead(path, func() (client.Secret, error) { return c.Versions.GetRestorableVersion(ctx, path, version) })
+}
+
+// PutForRollback is [client.Client.PutForRollback].
+func (c VersionClient) PutForRollback(
+	ctx context.Context, path string, value []byte, change client.RollbackChange,
 ) (client.Metadata, error) {
-	return c.runWrite(path, func() (client.Metadata, error) {
-		return c.Versions.PutMarked(ctx, path, value, version, marker)
+	return c.runWrite(path, func() (client.Metadata, error) { return c.Versions.PutForRollback(ctx, path, value, change) })
+}
+
+// ApplyForRollback is [client.Client.ApplyForRollback].
+func (c VersionClient) ApplyForRollback(
+	ctx context.Context, path string, action client.Action, change client.RollbackChange,
+) (client.Metadata, error) {
+	return c.runChange(actionNames[action], path, func() (client.Metadata, error) {
+		return c.Versions.ApplyForRollback(ctx, path, action, change)
 	})
 }
 
@@ -57,19 +71,6 @@ func (c *Client) ApplyAction(
 		return client.Metadata{Version: version}, err
 	})
 	return metadata.Version, err
-}
-
-// ApplyToVersions is [client.Client.ApplyToVersions]. Its record has the highest of versions.
-func (c VersionClient) ApplyToVersions(
-	ctx context.Context, path string, action client.Action, versions []uint64,
-) (latest uint64, err error) {
-	_, err = c.runChange(actionNames[action], path, func() (client.Metadata, error) {
-		if latest, err = c.Versions.ApplyToVersions(ctx, path, action, versions); err != nil {
-			return client.Metadata{}, err
-		}
-		return client.Metadata{Version: slices.Max(versions)}, nil
-	})
-	return latest, err
 }
 
 // GetWithHistory is [client.Client.GetWithHistory].

@@ -58,10 +58,10 @@ type lossyStore struct {
 	putCount atomic.Int64
 }
 
-func (s *lossyStore) PutMarked(
-	ctx context.Context, path string, value []byte, version uint64, marker string,
+func (s *lossyStore) PutForRollback(
+	ctx context.Context, path string, value []byte, change client.RollbackChange,
 ) (client.Metadata, error) {
-	metadata, err := s.Client.PutMarked(ctx, path, value, version, marker)
+	metadata, err := s.Client.PutForRollback(ctx, path, value, change)
 	if err == nil && s.putCount.Add(1)%2 == 0 {
 		return client.Metadata{}, client.ErrIndeterminate
 	}
@@ -71,11 +71,11 @@ func (s *lossyStore) PutMarked(
 // racingStore overwrites each path between its plan and its put.
 type racingStore struct{ *client.Client }
 
-func (s racingStore) GetVersion(ctx context.Context, path string, version uint64) (client.Secret, error) {
+func (s racingStore) GetRestorableVersion(ctx context.Context, path string, version uint64) (client.Secret, error) {
 	if _, err := s.Put(ctx, path, []byte("concurrent")); err != nil {
 		return client.Secret{}, err
 	}
-	return s.Client.GetVersion(ctx, path, version)
+	return s.Client.GetRestorableVersion(ctx, path, version)
 }
 
 func TestRollbackUndoesABadDeploy(t *testing.T) {
@@ -151,7 +151,7 @@ func TestRollbackReportsEachPathThatItDoesNotRestore(t *testing.T) {
 	})
 }
 
-func TestRollbackFailsForErasedMisdatedAndLaterDeletedPaths(t *testing.T) {
+func TestRollbackFailsForErasedAndLaterDeletedPaths(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
 		ctx := t.Context()
 		c.setMaxVersions(3)
@@ -177,11 +177,12 @@ func TestRollbackFailsForErasedMisdatedAndLaterDeletedPaths(t *testing.T) {
 		require.NoError(t, err)
 		c.putValues("app/restored", "bad")
 
-		expected := []string{"app/configured", "app/destroyed", "app/misdated", "app/purged"}
+		expected := []string{"app/configured", "app/destroyed", "app/purged"}
 		counts, err := c.runRollback(c.client, options)
 		require.ErrorIs(t, err, rollback.ErrNotRestorable)
 		require.ElementsMatch(t, expected, failedPaths)
-		require.Equal(t, map[bulk.Outcome]int{rollback.OutcomeRestored: 1, rollback.OutcomeUnchanged: 1}, counts)
+		require.Equal(t, map[bulk.Outcome]int{rollback.OutcomeRestored: 2, rollback.OutcomeUnchanged: 1}, counts)
+		c.requireVersions("app/misdated", map[uint64]string{1: "good", 2: "bad", 3: "good"})
 
 		options.Prefix = "app/restored"
 		for _, action := range []client.Action{client.ActionDelete, client.ActionDestroy} {
