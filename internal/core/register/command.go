@@ -97,6 +97,8 @@ type Command struct {
 	Change   SettingsChange
 	// voterTime, unless 0, is the time of the voters' clocks in the ballot that applies the command.
 	voterTime Timestamp
+	// retentionStart is at least voterTime. See [voterClocks.setCommandTimes].
+	retentionStart Timestamp
 	// WaitsForLateHomes makes the [Writer] of a put ignore reply time estimates. It is not sent.
 	WaitsForLateHomes bool
 }

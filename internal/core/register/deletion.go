@@ -147,20 +147,26 @@ func (p *Proposer) listVoterClocks() voterClocks {
 	return clocks
 }
 
-// getQuorumTime returns the latest time that minClockCount clocks have reached, or 0 if there are
-// fewer. In a write quorum, one group moves it in neither direction.
-func (c voterClocks) getQuorumTime() Timestamp {
-	if len(c) < minClockCount {
-		return 0
+// setCommandTimes sets the times by which the ballot applies command, unless there are fewer than minClockCount
+// clocks. With three groups, one group moves neither time in any direction.
+//
+// The two groups of a pair cannot outvote each other. The command's own clock then decides between theirs, but a
+// retention starts at the later one, because that clock may share the error of its site.
+func (c voterClocks) setCommandTimes(command *Command) {
+	if len(c) >= minClockCount {
+		// Each of these bounds holds for minClockCount clocks, and so for some right one.
+		earliest, latest := c[len(c)-minClockCount], c[minClockCount-1]
+		command.voterTime = max(earliest, min(command.IssuedAt, latest))
+		command.retentionStart = max(earliest, latest)
 	}
-	return c[len(c)-minClockCount]
+	if command.Retention != 0 {
+		command.RetainedUntil = command.getRetentionStart() + command.Retention
+	}
 }
 
-// startRetention counts the Retention of a soft delete from quorumTime, because the same clocks end it.
-func (m *Command) startRetention(quorumTime Timestamp) {
-	if m.Retention != 0 {
-		m.RetainedUntil = cmp.Or(quorumTime, m.IssuedAt) + m.Retention
-	}
+// getRetentionStart returns the time from which m counts a retention. No single site can lower it.
+func (m *Command) getRetentionStart() Timestamp {
+	return cmp.Or(m.retentionStart, m.voterTime, m.IssuedAt)
 }
 
 // limitExpiry disables a [CommandExpire] unless minClockCount clocks have reached its RetainedUntil.

@@ -218,7 +218,8 @@ func (s *State) applyPut(command *Command) {
 		previous.CheckedVersion, previous.CustomMetadata = 0, ""
 		previous.Revision, previous.Rollback = Revision{}, Rollback{}
 		candidates = append(candidates, RetainedVersion{
-			Value: previous, ReplacedAt: now, ExpiresAt: now + cmp.Or(command.Policy.Retention, DefaultRetention),
+			Value: previous, ReplacedAt: now,
+			ExpiresAt: command.getRetentionStart() + cmp.Or(command.Policy.Retention, DefaultRetention),
 			// A version without PutAt precedes the upgrade, and counts as stable.
 			IsStable: now > previous.PutAt+minStableTime,
 		})

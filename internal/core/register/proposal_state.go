@@ -78,10 +78,8 @@ func (p *Proposer) awaitsItemCheck() bool {
 func (p *Proposer) applyCommands() (State, []Outcome) {
 	state, outcomes := p.reported.adopted.State, make([]Outcome, len(p.commands))
 	clocks := p.listVoterClocks()
-	quorumTime := clocks.getQuorumTime()
 	for index, command := range p.commands {
-		command.voterTime = quorumTime
-		command.startRetention(quorumTime)
+		clocks.setCommandTimes(&command)
 		clocks.limitExpiry(&command)
 		command.limitFence(p.progress.abandonedBirth.getWitnessed())
 		if slices.Contains(p.lostWrites, command.WriteID) {

@@ -1,0 +1,39 @@
+package register
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClockOfOneSiteShortensNoRetention(t *testing.T) {
+	const now, slow, fast, retention Timestamp = 1000, 1, 5000, 100
+	// The sizes are those of the groups with a right clock together, and of the other one. The first four are pairs.
+	for _, sizes := range [][2]int{{7, 7}, {7, 10}, {10, 7}, {10, 10}, {14, 10}, {30, 10}} {
+		for _, siteTime := range []Timestamp{slow, fast} {
+			clocks := voterClocks(slices.Concat(slices.Repeat([]Timestamp{now}, sizes[0]), slices.Repeat([]Timestamp{siteTime}, sizes[1])))
+			slices.Sort(clocks)
+			for _, issuedAt := range []Timestamp{now, siteTime} {
+				state := State{Value: Value{Version: 1}}
+				put := Command{Kind: CommandPut, WriteID: makeWriteID(1), Policy: Policy{MaxVersions: 2, Retention: retention}}
+				deletion := Command{Kind: CommandDelete, WriteID: makeWriteID(2), Deletion: DeletionSoft, Retention: retention}
+				for _, command := range []Command{put, deletion} {
+					command.Birth, command.IssuedAt = issuedAt, issuedAt
+					clocks.setCommandTimes(&command)
+					require.Equal(t, StatusApplied, state.Apply(&command).Status)
+				}
+				isPair, expectedExpiry := sizes[0] < minClockCount, now+retention
+				if isPair && siteTime == fast {
+					expectedExpiry = fast + retention
+				}
+				require.Equal(t, expectedExpiry, state.Retained[0].ExpiresAt, "%v at %d", sizes, siteTime)
+				require.Equal(t, expectedExpiry, state.RetainedUntil, "%v at %d", sizes, siteTime)
+				if !isPair || issuedAt == now {
+					require.Equal(t, [...]Timestamp{now, now, now},
+						[...]Timestamp{state.PutAt, state.DeletedAt, state.Retained[0].ReplacedAt}, "%v at %d", sizes, siteTime)
+				}
+			}
+		}
+	}
+}
