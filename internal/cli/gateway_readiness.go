@@ -34,6 +34,8 @@ func (r gatewayReadiness) getProblem() string {
 		return "the gateway's client certificate has expired"
 	case !r.tokens.IsCurrent():
 		return "the gateway has no current token table: it cannot read from the cluster"
+	case r.tokens.IsClockSkewed():
+		return "the gateway's clock differs from those of the nodes by more than " + token.MaxClockSkew.String()
 	case !r.coordinator.CanReachEnoughNodes():
 		return "the gateway reaches too few nodes to read any secret"
 	default:

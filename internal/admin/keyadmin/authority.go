@@ -58,7 +58,7 @@ func (o *Operator) EnsureWriterKeyDeclared(ctx context.Context) error {
 		return err
 	}
 	defer vault.Close()
-	replica := embedded.ExtendClient(vault).OpenSignedSet()
+	replica := embedded.ExtendClient(vault).OpenSignedSet().OpenWithoutLoginChanges()
 	if _, err := replica.ReadEntries(ctx); err != nil {
 		return err
 	}
@@ -202,7 +202,7 @@ func checkCluster(ctx context.Context, settings *config.Client, subjects []revoc
 		}
 	}
 	return errors.Join(err, session.useRegistry(func(registry token.Registry) error {
-		if _, err := registry.ListTokens(ctx); err != nil {
+		if err := registry.VerifyEntries(ctx); err != nil {
 			return fmt.Errorf("the token table is unreadable under the new authority; run `keys sign`: %w", err)
 		}
 		return nil

@@ -71,6 +71,27 @@ const (
 // concernsTokens reports whether a replica with [Options.OmitsTokens] lacks k.
 func (k Kind) concernsTokens() bool { return k >= KindToken && k != KindPolicy }
 
+// scope selects the entries that a replica receives. The values are part of the protocol.
+type scope uint8
+
+const (
+	scopeAll scope = iota
+	scopeWithoutTokens
+	scopeWithoutLoginChanges
+	scopeCount
+)
+
+func (s scope) includesContent(content *Content) bool {
+	switch s {
+	case scopeWithoutTokens:
+		return !content.Kind.concernsTokens()
+	case scopeWithoutLoginChanges:
+		return content.Kind != KindRenewals && !content.isLoginTokenRevocation()
+	default:
+		return true
+	}
+}
+
 // Subject names an entry within its kind. It is zero for a kind with one entry.
 type Subject [sha256.Size]byte
 

@@ -81,7 +81,7 @@ func (r *Replica) exchangeWithNode(ctx context.Context, node placement.NodeID, e
 	isDelivering := len(entries) > 0
 	entries, err := r.offerEntries(ctx, node, entries, &life)
 	for err == nil {
-		request := &Request{kind: requestPoll, omitsTokens: r.options.OmitsTokens}
+		request := &Request{kind: requestPoll, scope: r.scope}
 		if isDelivering {
 			count := countEntriesWithin(entries, deliverySize)
 			request.kind, request.entries, entries = requestDeliver, entries[:count], entries[count:]

@@ -45,11 +45,11 @@ const (
 
 // Request is each message of the protocol.
 type Request struct {
-	kind        requestKind
-	cursor      cursor
-	omitsTokens bool
-	entries     batch
-	ids         []ID
+	kind    requestKind
+	cursor  cursor
+	scope   scope
+	entries batch
+	ids     []ID
 }
 
 // GetType implements [protocol.Request].
@@ -59,7 +59,7 @@ func (*Request) GetType() protocol.Type { return protocol.TypeSignedSet }
 func (m *Request) Code(c *codec.Codec) {
 	codec.Index(c, &m.kind, requestKindCount)
 	m.cursor.codeFields(c)
-	c.Bool(&m.omitsTokens)
+	codec.Index(c, &m.scope, scopeCount)
 	m.entries.Code(c)
 	codec.List(c, &m.ids, codeID)
 }

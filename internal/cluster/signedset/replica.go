@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -34,6 +36,9 @@ type Options struct {
 type Replica struct {
 	*Set
 	options Options
+	scope   scope
+	// confirmedSequence is the last arrival before the start of a successful read.
+	confirmedSequence atomic.Uint64
 	// fetchTurn is held during a fetch.
 	fetchTurn chan struct{}
 	// firstMember spreads the reads of different processes over the members.
@@ -45,8 +50,23 @@ type Replica struct {
 
 // NewReplica returns an empty replica.
 func NewReplica(options Options) *Replica {
+	if options.OmitsTokens {
+		return newReplica(options, scopeWithoutTokens)
+	}
+	return newReplica(options, scopeAll)
+}
+
+// OpenWithoutLoginChanges returns an empty replica with the connections of r that receives neither the renewals nor
+// the revocations of single login tokens. These are the only entries that the holder of a role's credential can
+// cause, so it cannot slow that replica down. The replica cannot run [Replica.UpdateVoters].
+func (r *Replica) OpenWithoutLoginChanges() *Replica {
+	return newReplica(r.options, scopeWithoutLoginChanges)
+}
+
+func newReplica(options Options, scope scope) *Replica {
 	return &Replica{
-		Set: newSet(options.Credentials, options.Map.Get().Salt), options: options, fetchTurn: make(chan struct{}, 1),
+		scope: scope,
+		Set:   newSet(options.Credentials, options.Map.Get().Salt), options: options, fetchTurn: make(chan struct{}, 1),
 		firstMember: rand.N[placement.MemberIndex](placement.GroupSize), peers: map[placement.NodeID]*peerState{},
 	}
 }
@@ -66,25 +86,41 @@ func (r *Replica) MayBeRevoked(peer identity.Peer, certificate *x509.Certificate
 }
 
 // ReadEntries returns once the set has each entry that was written before the call, or a higher one.
-// quorumTime is a wall time that the clocks of every answering site have reached.
-func (r *Replica) ReadEntries(ctx context.Context) (quorumTime time.Time, err error) {
+func (r *Replica) ReadEntries(ctx context.Context) (Clock, error) {
+	return r.readUntil(ctx, func(*round) bool { return true })
+}
+
+// ReadEntriesAndClocks is [Replica.ReadEntries] for a caller that decides by the returned clock. If the nearest
+// sites disagree on the time, it waits for the other sites too, so that these outvote a wrong one.
+func (r *Replica) ReadEntriesAndClocks(ctx context.Context) (Clock, error) {
+	return r.readUntil(ctx, func(o *round) bool {
+		times, duration := o.listSiteTimes(), time.Since(o.startedAt)
+		isAgreed := times[len(times)-1].Sub(times[0]) <= duration+maxSiteSkew
+		return isAgreed || duration >= 2*hedgeDelay
+	})
+}
+
+// readUntil calls isSufficient only while a read quorum has answered.
+func (r *Replica) readUntil(ctx context.Context, isSufficient func(*round) bool) (Clock, error) {
+	startSequence := r.getSequence()
 	o := &round{
 		listFirstNodes: r.listNearestReadQuorum, widenDelay: hedgeDelay, widensAfterFailure: true,
-		isFinished: func(o *round) bool { return o.voters.isQuorum(Voters.IsReadQuorum, o.countCurrent) },
+		isFinished: func(o *round) bool {
+			return o.voters.isQuorum(Voters.IsReadQuorum, o.countCurrent) && isSufficient(o)
+		},
 	}
 	if err := r.runRound(ctx, o); err != nil {
-		return time.Time{}, err
+		return Clock{}, err
 	}
-	timesByGroup, earliestTime := map[placement.GroupID][]uint64{}, uint64(math.MaxInt64)
-	for node, received := range o.answers {
-		timesByGroup[node.Group] = append(timesByGroup[node.Group], received.unixMilliseconds)
-	}
-	for _, times := range timesByGroup {
-		if slices.Sort(times); len(times) >= ReadMemberCount {
-			earliestTime = min(earliestTime, times[len(times)/2])
-		}
-	}
-	return time.UnixMilli(int64(earliestTime)), nil
+	r.confirmedSequence.Store(startSequence) // A concurrent read can only lower it, which confirms less.
+	return newClock(o.listSiteTimes(), o.startedAt), nil
+}
+
+// ProbeWriteQuorum returns nil once a write quorum has answered. It changes nothing.
+func (r *Replica) ProbeWriteQuorum(ctx context.Context) error {
+	return r.runRound(ctx, &round{needsWriteQuorum: true, isFinished: func(o *round) bool {
+		return o.voters.isQuorum(Voters.IsWriteQuorum, o.countCurrent)
+	}})
 }
 
 // listNearestReadQuorum returns the reachable read quorum with the lowest round trip times, or all reachable
@@ -155,6 +191,9 @@ func (r *Replica) WriteEntries(ctx context.Context, entries ...Entry) error {
 // UpdateVoters makes the voters those of the cluster map, and does nothing if they are. It has the
 // requirements of [Replica.WriteEntries]. Any maintainer continues after an error.
 func (r *Replica) UpdateVoters(ctx context.Context) error {
+	if r.scope != scopeAll {
+		return errors.New("a replica that omits entries cannot copy the signed set to other voters")
+	}
 	clusterMap := r.options.Map.Get()
 	configurations := r.listConfigurations(clusterMap)
 	if len(configurations) == 0 {

@@ -13,6 +13,15 @@ const (
 // Target names what a [Revocation] ends.
 type Target [20]byte
 
+// LoginTokenIDSize is the size of the ID at the start of the [Target] of a login token, whose rest is zero.
+// Every other target is a hash.
+const LoginTokenIDSize = 12
+
+func (m *Content) isLoginTokenRevocation() bool {
+	const paddingSize = len(Target{}) - LoginTokenIDSize
+	return m.Kind == KindRevocation && [paddingSize]byte(m.Subject[LoginTokenIDSize:]) == [paddingSize]byte{}
+}
+
 // CreateTarget returns the target of name in the namespace label.
 func CreateTarget(label string, name []byte) Target {
 	digest := sha256.Sum256(append([]byte(label), name...))
@@ -70,12 +79,22 @@ func GetGenerationRevocation(role Subject, generation uint64) Revocation {
 	return Revocation{Target: CreateTarget(generationLabel, binary.AppendUvarint(role[:], generation))}
 }
 
-// GetGeneration returns the first generation of role that is not revoked.
-func (s *Set) GetGeneration(role Subject) (generation uint64) {
-	for s.IsRevoked(GetGenerationRevocation(role, generation)) {
-		generation++
+// GetGeneration returns the first generation of role that is not revoked. isConfirmed is true if a successful read has
+// started after the arrival of each earlier generation's revocation.
+//
+// Invariant: the set then holds every change that was acknowledged before those revocations, such as the exclusion of
+// a subject. A read without a quorum can bring a revocation alone. model/token_generation.pml checks this.
+func (r *Replica) GetGeneration(role Subject) (generation uint64, isConfirmed bool) {
+	confirmedSequence := r.confirmedSequence.Load()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for isConfirmed = true; ; generation++ {
+		held := r.entries[KindRevocation][GetGenerationRevocation(role, generation).getSubject()]
+		if held == nil {
+			return generation, isConfirmed
+		}
+		isConfirmed = isConfirmed && held.sequence <= confirmedSequence
 	}
-	return generation
 }
 
 // getGenerationIntent ends no credential. It is durable before any copy holds the revocation of generation.

@@ -31,6 +31,8 @@ var errVotersChanged = errors.New("the voters have changed")
 type round struct {
 	// entries are delivered to each node first.
 	entries []Entry
+	// needsWriteQuorum describes the failure of a round without entries.
+	needsWriteQuorum bool
 	// extraVoters are asked in addition to voters.
 	extraVoters Voters
 	// listFirstNodes, if set, selects the nodes that are asked before widenDelay has passed.
@@ -187,7 +189,7 @@ func (r *Replica) repeatExchange(
 
 func (o *round) describeFailure(ctx context.Context, failures map[placement.NodeID]exchangeResult) error {
 	voters, memberCount := o.voters[0], ReadMemberCount
-	if len(o.entries) > 0 {
+	if len(o.entries) > 0 || o.needsWriteQuorum {
 		memberCount = WriteMemberCount
 	}
 	absent := slices.DeleteFunc(slices.Clone(voters), func(voter Voter) bool {

@@ -107,6 +107,12 @@ func runInParallel(count int, task func(index int) error) error {
 	return cmp.Or(workerErrors...)
 }
 
+func (s *Set) getSequence() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.cursor.Sequence
+}
+
 // GetEntry returns the entry of key, or nil. The caller must not modify it.
 func (s *Set) GetEntry(key Key) *Entry {
 	s.mutex.RLock()
@@ -295,7 +301,7 @@ func (s *Set) fillChanges(reply *Reply, request *Request) {
 	reply.cursor = s.cursor
 	size := 0
 	for _, held := range s.log[start:] {
-		if request.omitsTokens && held.Kind.concernsTokens() || s.entriesByID[held.id] != held || !held.isInEffect() {
+		if !request.scope.includesContent(&held.Content) || s.entriesByID[held.id] != held || !held.isInEffect() {
 			continue
 		}
 		if size >= pageSize {

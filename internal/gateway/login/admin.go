@@ -33,7 +33,7 @@ func (a Admin) SetRole(ctx context.Context, role Role) (Role, error) {
 	}
 	// The read can miss an interrupted change, which would outrank this one with an equal version.
 	content := signedset.Content{Key: getRoleKey(role.Name), Version: uint64(max(time.Now().UnixMilli(), 1))}
-	set, err := a.Registry.ChangeEntries(ctx, func(set *signedset.Set) ([]signedset.Content, error) {
+	set, err := a.Registry.ChangeEntries(ctx, func(set token.Copy) ([]signedset.Content, error) {
 		var contents []signedset.Content
 		_, _ = rand.Read(role.ID[:]) // crypto/rand.Read never returns an error.
 		if entry := set.GetEntry(content.Key); entry != nil {
@@ -59,7 +59,7 @@ func (a Admin) SetRole(ctx context.Context, role Role) (Role, error) {
 // DeleteRole ends the role, its tokens and its secret IDs for good. A later role with its name has another ID.
 func (a Admin) DeleteRole(ctx context.Context, name string) error {
 	var wasDeleted bool
-	_, err := a.Registry.ChangeEntries(ctx, func(set *signedset.Set) ([]signedset.Content, error) {
+	_, err := a.Registry.ChangeEntries(ctx, func(set token.Copy) ([]signedset.Content, error) {
 		role := decodeRole(set.GetEntry(getRoleKey(name)))
 		if role == nil {
 			return nil, ErrNoRole
@@ -75,9 +75,9 @@ func (a Admin) DeleteRole(ctx context.Context, name string) error {
 
 // RevokeRoleTokens revokes every token of the role that was issued before the call.
 func (a Admin) RevokeRoleTokens(ctx context.Context, name string) error {
-	_, err := a.Registry.ChangeEntriesInOrder(ctx, func(set *signedset.Set) ([][]signedset.Content, error) {
+	_, err := a.Registry.ChangeEntriesInOrder(ctx, func(set token.Copy) ([][]signedset.Content, error) {
 		key := getRoleKey(name)
-		if findRole(set, key) == nil {
+		if findRole(set.Set, key) == nil {
 			return nil, ErrNoRole
 		}
 		intents, revocations := set.PlanGenerationRevocations(key.Subject)
@@ -92,7 +92,7 @@ func (a Admin) RevokeToken(ctx context.Context, accessor string) error {
 	if !isValid {
 		return token.ErrNoAccessor
 	}
-	_, err := a.Registry.ChangeEntries(ctx, func(*signedset.Set) ([]signedset.Content, error) {
+	_, err := a.Registry.ChangeEntries(ctx, func(token.Copy) ([]signedset.Content, error) {
 		return []signedset.Content{id.getRevocation().CreateContent()}, nil
 	})
 	return err
@@ -104,7 +104,7 @@ func (a Admin) ListRoles(ctx context.Context) ([]*Role, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listRoles(set), nil
+	return listRoles(set.Set), nil
 }
 
 // CreateSecretID returns the text of a new secret ID, which is stored nowhere. A lifetime of 0 means no expiry.
@@ -114,21 +114,21 @@ func (a Admin) CreateSecretID(
 	if lifetime < 0 {
 		return "", SecretID{}, fmt.Errorf("secret ID lifetime is %v, expected 0 or more", lifetime)
 	}
-	text, created = generateSecretID(), SecretID{RoleName: roleName, CreatedAt: time.Now()}
-	// The entry outlasts the secret ID, so that its tokens can still be revoked by its accessor.
+	text, created = generateSecretID(), SecretID{RoleName: roleName}
 	content := signedset.Content{Key: getSecretIDKey(text), Version: 1}
-	if lifetime > 0 {
-		created.ExpiresAt = created.CreatedAt.Add(lifetime)
-		content.ExpiryUnixMilliseconds = uint64(created.ExpiresAt.Add(MaxLifetime).UnixMilli())
-	}
-	_, err = a.Registry.ChangeEntries(ctx, func(set *signedset.Set) ([]signedset.Content, error) {
-		role := findRole(set, getRoleKey(roleName))
+	_, err = a.Registry.ChangeEntries(ctx, func(set token.Copy) ([]signedset.Content, error) {
+		role := findRole(set.Set, getRoleKey(roleName))
 		if role == nil {
 			return nil, ErrNoRole
 		} else if role.Method != MethodAppRole {
 			return nil, fmt.Errorf("role %s has method %s, expected approle", role.Name, role.Method)
 		}
-		created.roleID = role.ID
+		created.roleID, created.CreatedAt = role.ID, set.Time.Earliest
+		if lifetime > 0 {
+			created.ExpiresAt = created.CreatedAt.Add(lifetime)
+			// The entry outlasts the secret ID, so that its tokens can still be revoked by its accessor.
+			content.ExpiryUnixMilliseconds = uint64(created.ExpiresAt.Add(MaxLifetime).UnixMilli())
+		}
 		content.Payload = codec.Encode(&created)
 		content.HorizonIndex = set.SelectHorizonIndex(content.ExpiryUnixMilliseconds)
 		return []signedset.Content{content}, nil
@@ -141,7 +141,7 @@ func (a Admin) CreateSecretID(
 
 // RevokeSecretID revokes the secret ID of accessor, and the tokens that it has obtained.
 func (a Admin) RevokeSecretID(ctx context.Context, accessor string) error {
-	_, err := a.Registry.ChangeEntries(ctx, func(set *signedset.Set) ([]signedset.Content, error) {
+	_, err := a.Registry.ChangeEntries(ctx, func(set token.Copy) ([]signedset.Content, error) {
 		for _, entry := range set.ListEntries(signedset.KindSecretID) {
 			if secretID := decodeSecretID(&entry); secretID != nil && secretID.Accessor == accessor {
 				return []signedset.Content{secretID.accessor.getRevocation().CreateContent()}, nil
@@ -158,13 +158,13 @@ func (a Admin) ListSecretIDs(ctx context.Context, roleName string) (secretIDs []
 	if err != nil {
 		return nil, err
 	}
-	if findRole(set, getRoleKey(roleName)) == nil {
+	if findRole(set.Set, getRoleKey(roleName)) == nil {
 		return nil, ErrNoRole
 	}
 	for _, entry := range set.ListEntries(signedset.KindSecretID) {
 		secretID := decodeSecretID(&entry)
-		if secretID != nil && secretID.RoleName == roleName && !secretID.isExpired(time.Now()) &&
-			secretID.findRole(set) != nil {
+		if secretID != nil && secretID.RoleName == roleName && !secretID.isExpired(set.Time.Earliest) &&
+			secretID.findRole(set.Set) != nil {
 			secretIDs = append(secretIDs, *secretID)
 		}
 	}

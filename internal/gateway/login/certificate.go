@@ -45,14 +45,12 @@ func (c Certificate) authenticate(attempt *attempt) (*proof, error) {
 // findSubject returns the name under which role accepts the chain, or "".
 func (c Certificate) findSubject(role *Role, now time.Time) string {
 	leaf := c.Chain[0]
-	names := slices.Concat([]string{leaf.Subject.CommonName}, leaf.DNSNames, leaf.EmailAddresses)
-	for _, uri := range leaf.URIs {
-		names = append(names, uri.String())
+	alternativeName := findAlternativeName(role.Subjects, leaf)
+	commonName := leaf.Subject.CommonName
+	if !matchesAnyPattern(role.Subjects, commonName) {
+		commonName = ""
 	}
-	index := slices.IndexFunc(names, func(name string) bool {
-		return name != "" && matchesAnyPattern(role.Subjects, name)
-	})
-	if role.Method != MethodCertificate || index < 0 {
+	if role.Method != MethodCertificate || commonName == "" && alternativeName == "" {
 		return ""
 	}
 	options := x509.VerifyOptions{
@@ -63,10 +61,15 @@ func (c Certificate) findSubject(role *Role, now time.Time) string {
 	for _, intermediate := range c.Chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := leaf.Verify(options); err != nil {
+	chains, err := leaf.Verify(options)
+	switch {
+	case err != nil:
 		return ""
+	case commonName != "" && (slices.ContainsFunc(chains, isUnconstrained) || slices.Contains(role.Subjects, "*")):
+		return commonName
+	default:
+		return alternativeName
 	}
-	return names[index]
 }
 
 // ConvertAuthorities returns the value of [Role.Authorities] for a PEM file. It refuses a file with other blocks,

@@ -32,7 +32,7 @@ type roleTag [4]byte
 // tokenID names a login token. It suffices to write the token's revocation.
 type tokenID struct {
 	// tagAndNonce holds a roleTag and 8 random bytes.
-	tagAndNonce [12]byte
+	tagAndNonce [signedset.LoginTokenIDSize]byte
 	// maxExpiryUnixMilliseconds is the time beyond which no renewal extends the token.
 	maxExpiryUnixMilliseconds uint64
 	horizonIndex              signedset.HorizonIndex

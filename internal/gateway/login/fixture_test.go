@@ -111,7 +111,7 @@ func (f *fixture) requireVerdict(gateway *Service, text string, expected error) 
 // writeContents writes as the operator.
 func (f *fixture) writeContents(contents ...signedset.Content) {
 	f.t.Helper()
-	_, err := f.admin.Registry.ChangeEntries(f.t.Context(), func(*signedset.Set) ([]signedset.Content, error) {
+	_, err := f.admin.Registry.ChangeEntries(f.t.Context(), func(token.Copy) ([]signedset.Content, error) {
 		return contents, nil
 	})
 	require.NoError(f.t, err)

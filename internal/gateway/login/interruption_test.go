@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-jose/go-jose/v4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
@@ -95,4 +96,34 @@ func TestRevocationOfAllTokensCoversThoseAfterAnInterruptedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestExcludedSubjectGetsNoTokenFromARevocationAlone(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		key, gateway := generateKey(t), f.startGateway(0)
+		role := f.setRole(createJWTRole(encodeKeySet(t, key.Public())))
+		credential := signJWT(t, jose.ES256, key, nil)
+		_, err := gateway.LogIn(t.Context(), credential)
+		require.NoError(t, err)
+
+		f.IsolateSites(0)
+		role.Subjects = []string{"other"}
+		f.setRole(role)
+		require.NoError(t, f.admin.RevokeRoleTokens(t.Context(), role.Name))
+		// The isolated site receives the revocation, but not the role.
+		revocation := signedset.GetGenerationRevocation(getRoleKey(role.Name).Subject, 0)
+		courier := f.OpenRegistry(f.IssueCredentials(tokentest.Operator), 0).Store.OpenSignedSet()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*client.DefaultTimeout)
+		defer cancel()
+		require.Error(t, courier.WriteEntries(ctx, courier.SignEntries(revocation.CreateContent())...))
+		require.True(t, gateway.replica.IsRevoked(revocation))
+		_, err = gateway.LogIn(t.Context(), credential)
+		require.ErrorIs(t, err, token.ErrUnavailable)
+
+		f.IsolateSites()
+		time.Sleep(2 * client.DefaultTimeout)
+		f.requireDenial(gateway, credential, "does not accept the subject")
+		_, err = gateway.LogIn(t.Context(), signJWT(t, jose.ES256, key, map[string]any{"sub": "other"}))
+		require.NoError(t, err)
+	})
 }

@@ -216,7 +216,7 @@ func TestFetchedKeysFollowTheirIssuer(t *testing.T) {
 		}
 		requireResult(oldKey, nil, 1)
 		server.keySet = encodeKeySet(t, oldKey.Public(), newKey.Public())
-		requireResult(newKey, errUnknownSigner, 1)
+		requireResult(newKey, errKeysOutdated, 1)
 		ageKeys(minFetchInterval)
 		requireResult(newKey, nil, 2)
 		server.keySet = encodeKeySet(t, newKey.Public())

@@ -8,7 +8,9 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 )
@@ -35,7 +37,9 @@ func ConvertKeys(files ...[]byte) ([]byte, error) {
 	return json.Marshal(converted)
 }
 
+// parsePEMKeys omits the authorities in a chain of certificates, which sign no JWT.
 func parsePEMKeys(content []byte) (keys []jose.JSONWebKey, err error) {
+	var certificates []*x509.Certificate
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		var key jose.JSONWebKey
 		switch block.Type {
@@ -45,47 +49,71 @@ func parsePEMKeys(content []byte) (keys []jose.JSONWebKey, err error) {
 			key.Key, err = x509.ParsePKCS1PublicKey(block.Bytes)
 		case "CERTIFICATE":
 			var certificate *x509.Certificate
-			if certificate, err = x509.ParseCertificate(block.Bytes); err == nil {
-				key.Key = certificate.PublicKey
-			}
+			certificate, err = x509.ParseCertificate(block.Bytes)
+			certificates = append(certificates, certificate)
 		default:
 			err = fmt.Errorf("a PEM block has type %.40q, expected a public key or a certificate", block.Type)
 		}
 		if err != nil {
 			return nil, err
+		} else if key.Key != nil {
+			keys = append(keys, key)
 		}
-		keys = append(keys, key)
 	}
-	return selectSignatureKeys(keys)
+	for _, certificate := range certificates {
+		isIssued := func(other *x509.Certificate) bool {
+			return !bytes.Equal(other.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo) &&
+				other.CheckSignatureFrom(certificate) == nil
+		}
+		if !slices.ContainsFunc(certificates, isIssued) {
+			keys = append(keys, jose.JSONWebKey{Key: certificate.PublicKey})
+		}
+	}
+	return requireSignatureKeys(keys)
 }
 
-// parseKeySet skips the keys that it does not understand, as RFC 7517 recommends.
-func parseKeySet(content []byte) (keys []jose.JSONWebKey, err error) {
-	var set struct {
-		Keys []json.RawMessage `json:"keys"`
-	}
-	if json.Unmarshal(content, &set) != nil {
+// decodeKeySet fails only if content is no key set. It skips the keys that it does not understand, as RFC 7517
+// recommends.
+func decodeKeySet(content []byte) (keys []jose.JSONWebKey, err error) {
+	var set map[string]json.RawMessage
+	var elements []json.RawMessage
+	if json.Unmarshal(content, &set) != nil || json.Unmarshal(set["keys"], &elements) != nil {
 		return nil, errors.New(`the key set is not a JSON object with the array "keys"`)
 	}
-	for _, encoded := range set.Keys {
+	for _, element := range elements {
+		var fields map[string]json.RawMessage
+		_ = json.Unmarshal(element, &fields) // An element without fields is skipped below.
+		// The library refuses a key for a flaw in these optional fields, which no login uses.
+		maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
 		var key jose.JSONWebKey
-		if key.UnmarshalJSON(encoded) != nil {
-			continue
+		if encoded, err := json.Marshal(fields); err == nil && key.UnmarshalJSON(encoded) == nil {
+			keys = append(keys, key)
 		}
-		if !key.IsPublic() {
-			return nil, errPrivateKey
-		}
-		keys = append(keys, jose.JSONWebKey{Key: key.Key, KeyID: key.KeyID, Algorithm: key.Algorithm, Use: key.Use})
 	}
-	return selectSignatureKeys(keys)
+	return keys, nil
 }
 
-func selectSignatureKeys(keys []jose.JSONWebKey) ([]jose.JSONWebKey, error) {
-	keys = slices.DeleteFunc(keys, func(key jose.JSONWebKey) bool {
+// parseKeySet parses a key set that an operator has supplied.
+func parseKeySet(content []byte) ([]jose.JSONWebKey, error) {
+	keys, err := decodeKeySet(content)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(keys, func(key jose.JSONWebKey) bool { return !key.IsPublic() }) {
+		return nil, errPrivateKey
+	}
+	return requireSignatureKeys(keys)
+}
+
+func selectSignatureKeys(keys []jose.JSONWebKey) []jose.JSONWebKey {
+	return slices.DeleteFunc(keys, func(key jose.JSONWebKey) bool {
 		rsaKey, isRSA := key.Key.(*rsa.PublicKey)
 		return !key.IsPublic() || key.Use == "enc" || isRSA && rsaKey.N.BitLen() < minRSABitCount
 	})
-	if len(keys) == 0 {
+}
+
+func requireSignatureKeys(keys []jose.JSONWebKey) ([]jose.JSONWebKey, error) {
+	if keys = selectSignatureKeys(keys); len(keys) == 0 {
 		return nil, fmt.Errorf("found no public signature key: expected ECDSA, Ed25519, or RSA of %d bits or more",
 			minRSABitCount)
 	}
@@ -95,7 +123,7 @@ func selectSignatureKeys(keys []jose.JSONWebKey) ([]jose.JSONWebKey, error) {
 // findKey returns nil if isSigner accepts one of the keys of role.
 func (a *attempt) findKey(role *Role, isSigner func(jose.JSONWebKey) bool) error {
 	if role.KeySetURL != "" {
-		return a.remoteKeys.getSource(role).findKey(a.ctx, isSigner)
+		return a.remoteKeys.getSource(role).findKey(a.ctx, a.startedAt, isSigner)
 	}
 	if keys, _ := parseKeySet(role.KeySet); !slices.ContainsFunc(keys, isSigner) { // After an error, keys is empty.
 		return errUnknownSigner

@@ -33,6 +33,9 @@ const (
 var errKeysUnavailable = fmt.Errorf("%w: the gateway cannot fetch the key set of the role; its log has the cause",
 	client.ErrUnavailable)
 
+var errKeysOutdated = fmt.Errorf("%w: no cached key of the role has signed the JWT, and the gateway fetches the "+
+	"key set at most once in %v", client.ErrUnavailable, minFetchInterval)
+
 type keySourceID struct{ url, authorities string }
 
 // remoteKeys caches the key sets that roles name by URL.
@@ -65,7 +68,8 @@ func (r *remoteKeys) getSource(role *Role) *keySource {
 	return source.(*keySource)
 }
 
-func (s *keySource) findKey(ctx context.Context, isSigner func(jose.JSONWebKey) bool) error {
+// findKey denies a signer only by a key set that was fetched after startedAt.
+func (s *keySource) findKey(ctx context.Context, startedAt time.Time, isSigner func(jose.JSONWebKey) bool) error {
 	cached := s.state.Load()
 	if time.Since(cached.fetchedAt) < keyRefreshAge && slices.ContainsFunc(cached.keys, isSigner) {
 		return nil
@@ -80,6 +84,8 @@ func (s *keySource) findKey(ctx context.Context, isSigner func(jose.JSONWebKey) 
 		return nil
 	case state.hasFailed:
 		return errKeysUnavailable
+	case state.fetchedAt.Before(startedAt):
+		return errKeysOutdated
 	default:
 		return errUnknownSigner
 	}
@@ -120,7 +126,9 @@ func (s *keySource) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseKeySet(content)
+	// A set without a usable key is the issuer's answer too: it withdraws the cached keys.
+	keys, err := decodeKeySet(content)
+	return selectSignatureKeys(keys), err
 }
 
 func (s *keySource) getTransport() http.RoundTripper {

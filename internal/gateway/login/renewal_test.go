@@ -1,17 +1,25 @@
 package login
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
+	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
+	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
+	"github.com/wayward-custody/sharevault/internal/gateway/token/tokentest"
 )
 
 func TestRenewalExtendsATokenUpToItsMaximumTTL(t *testing.T) {
@@ -57,6 +65,99 @@ func TestHalfOfTheSitesServeLoginsButAcknowledgeNoChange(t *testing.T) {
 		f.IsolateSites()
 		time.Sleep(token.DefaultMaxAge)
 		f.requireVerdict(f.startGateway(3), grant.Text, token.ErrUnknown)
+	})
+}
+
+func TestRefusedRenewalNeverTakesEffect(t *testing.T) {
+	for name, isolatedSites := range map[string][]int{"no read quorum": {0}, "no write quorum": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+				gateway := f.startGateway(0)
+				refused := f.logIn(gateway)
+				f.IsolateSites(isolatedSites...)
+				_, err := gateway.RenewToken(t.Context(), refused.Text, testMaxTTL)
+				require.ErrorIs(t, err, client.ErrUnavailable)
+				f.IsolateSites()
+				time.Sleep(testTTL)
+				f.requireOnlyNewRenewal(gateway, refused)
+			})
+		})
+	}
+}
+
+// requireOnlyNewRenewal renews a new token, which must not make expired valid.
+func (f *fixture) requireOnlyNewRenewal(gateway *Service, expired Grant) {
+	f.t.Helper()
+	renewed := f.logIn(gateway)
+	_, err := gateway.RenewToken(f.t.Context(), renewed.Text, testMaxTTL)
+	require.NoError(f.t, err)
+	time.Sleep(testTTL)
+	f.requireVerdict(gateway, renewed.Text, nil)
+	f.requireVerdict(gateway, expired.Text, token.ErrExpired)
+}
+
+func TestSentRenewalIsIndeterminateAndIsNotSentAgain(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		credentials := f.IssueCredentials(tokentest.Gateway)
+		options := f.CreateOptions(credentials, 0)
+		callNode := options.Call
+		var droppedID atomic.Pointer[[]byte]
+		options.Call = func(ctx context.Context, node placement.NodeID, request *signedset.Request, reply *signedset.Reply) error {
+			if id := droppedID.Load(); id != nil && bytes.Contains(codec.Encode(request), *id) {
+				return io.ErrClosedPipe
+			}
+			return callNode(ctx, node, request, reply)
+		}
+		gateway := f.startService(token.Registry{Store: tokentest.Store{Options: options}, Credentials: credentials})
+		lost := f.logIn(gateway)
+		droppedID.Store(new(gateway.getSession(lost.Text).id.tagAndNonce[:]))
+		_, err := gateway.RenewToken(t.Context(), lost.Text, testMaxTTL)
+		require.ErrorIs(t, err, client.ErrIndeterminate)
+		droppedID.Store(nil)
+		f.requireOnlyNewRenewal(gateway, lost)
+	})
+}
+
+func TestLargeIncrementReachesANearMaximumTTL(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		f.setRole(Role{Name: f.role.Name, Method: MethodAppRole, TTL: 15 * time.Second, MaxTTL: time.Minute})
+		gateway := f.startGateway(0)
+		grant := f.logIn(gateway)
+		record, err := gateway.RenewToken(t.Context(), grant.Text, time.Hour)
+		require.NoError(t, err)
+		require.Equal(t, grant.CreatedAt.Add(time.Minute), record.ExpiresAt)
+	})
+}
+
+func TestCommandsDownloadNoChangeOfALoginToken(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		gateway := f.startGateway(0)
+		stolen := f.logIn(gateway)
+		text, _, err := f.admin.Registry.CreateToken(t.Context(), "self-revoked", f.role.Rights, time.Hour)
+		require.NoError(t, err)
+		f.requireVerdict(gateway, text, nil)
+		require.NoError(t, gateway.RevokeToken(t.Context(), text))
+		const revocationCount = 10
+		var revocations sync.WaitGroup
+		for _, text := range f.issueTokens(gateway, revocationCount) {
+			revocations.Go(func() { assert.NoError(t, gateway.RevokeToken(t.Context(), text)) })
+		}
+		revocations.Wait()
+		_, err = gateway.RenewToken(t.Context(), stolen.Text, testMaxTTL)
+		require.NoError(t, err)
+
+		records, err := f.admin.Registry.ListTokens(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, records, "the command has missed the revocation of a token from `token create`")
+		_, err = f.admin.Registry.ChangeEntries(t.Context(), func(set token.Copy) ([]signedset.Content, error) {
+			require.Len(t, set.ListEntries(signedset.KindRevocation), 1)
+			require.Empty(t, set.ListEntries(signedset.KindRenewals))
+			return nil, nil
+		})
+		require.NoError(t, err)
+		require.NoError(t, f.admin.RevokeRoleTokens(t.Context(), f.role.Name))
+		time.Sleep(propagationTime)
+		f.requireVerdict(gateway, stolen.Text, token.ErrUnknown)
 	})
 }
 
@@ -120,11 +221,11 @@ func BenchmarkStartWithRenewedTokens(b *testing.B) {
 		binary.BigEndian.PutUint64(nonces[index][4:], uint64(index))
 	}
 	for chunk := range slices.Chunk(nonces, maxBatchCount) {
-		batch := &changeBatch{expiriesByToken: map[[12]byte]uint64{}}
+		expiries := map[[12]byte]uint64{}
 		for _, nonce := range chunk {
-			batch.expiriesByToken[nonce] = uint64(time.Now().Add(time.Hour).UnixMilli())
+			expiries[nonce] = uint64(time.Now().Add(time.Hour).UnixMilli())
 		}
-		require.NoError(b, gateway.writer.writeBatch(b.Context(), batch))
+		require.NoError(b, gateway.writer.writeRenewals(b.Context(), expiries))
 	}
 	time.Sleep(5 * time.Second) // The nodes outside the write quorum pull the entries.
 	f.ReplySize.Store(0)

@@ -186,19 +186,21 @@ func listRoles(set *signedset.Set) (roles []*Role) {
 	return roles
 }
 
-// matchesAnyPattern reports whether text equals one of patterns, in which "*" stands for any characters.
 func matchesAnyPattern(patterns []string, text string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		parts := strings.Split(pattern, "*")
-		rest, isMatch := strings.CutPrefix(text, parts[0])
-		if len(parts) == 1 {
-			return isMatch && rest == ""
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return matchesPattern(pattern, text) })
+}
+
+// matchesPattern reports whether text equals pattern, in which "*" stands for any characters.
+func matchesPattern(pattern, text string) bool {
+	parts := strings.Split(pattern, "*")
+	rest, isMatch := strings.CutPrefix(text, parts[0])
+	if len(parts) == 1 {
+		return isMatch && rest == ""
+	}
+	for _, part := range parts[1 : len(parts)-1] {
+		if isMatch {
+			_, rest, isMatch = strings.Cut(rest, part)
 		}
-		for _, part := range parts[1 : len(parts)-1] {
-			if isMatch {
-				_, rest, isMatch = strings.Cut(rest, part)
-			}
-		}
-		return isMatch && strings.HasSuffix(rest, parts[len(parts)-1])
-	})
+	}
+	return isMatch && strings.HasSuffix(rest, parts[len(parts)-1])
 }

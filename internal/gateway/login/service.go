@@ -15,7 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
-// A renewal that would gain less than 1/minGainDivisor of its increment, and less than maxSkippedGain, is not
+// A renewal that would gain less than 1/minGainDivisor of the resulting TTL, and less than maxSkippedGain, is not
 // written. Vault Agent renews each token right after its login.
 const (
 	minGainDivisor = 10
@@ -60,10 +60,11 @@ type Credential interface {
 
 // attempt is the environment of one login.
 type attempt struct {
-	ctx        context.Context //nolint:containedctx // An attempt is the arguments of one call.
-	set        *signedset.Set
-	now        time.Time
-	remoteKeys *remoteKeys
+	ctx context.Context //nolint:containedctx // An attempt is the arguments of one call.
+	set *signedset.Set
+	// startedAt is a local time, and now the time at which the credential must be valid.
+	startedAt, now time.Time
+	remoteKeys     *remoteKeys
 }
 
 // proof is the result of an authentication.
@@ -71,6 +72,8 @@ type proof struct {
 	role     *Role
 	subject  string
 	secretID secretIDAccessor
+	// generation is set after the authentication.
+	generation uint64
 }
 
 func newDenial(format string, arguments ...any) error {
@@ -91,27 +94,61 @@ type Grant struct {
 func (s *Service) LogIn(ctx context.Context, credential Credential) (Grant, error) {
 	arrivedAt := time.Now()
 	s.tokens.WaitForRefresh(ctx)
-	now := time.Now().UTC().Truncate(time.Millisecond)
 	readAt, isFresh := s.tokens.GetReadTime(time.Now())
 	if !isFresh {
 		return Grant{}, token.ErrUnavailable
 	}
-	proved, err := credential.authenticate(&attempt{ctx: ctx, set: s.replica.Set, now: now, remoteKeys: &s.remoteKeys})
+	now := s.tokens.GetTimeRange(time.Now())
+	proved, err := s.authenticateWithin(ctx, credential, now)
 	if errors.Is(err, client.ErrPermissionDenied) && readAt.Before(arrivedAt) {
 		return Grant{}, token.ErrUnavailable
 	} else if err != nil {
 		return Grant{}, err
 	}
-	text, err := s.signToken(proved, now)
+	if proved.generation, err = s.confirmGeneration(ctx, proved.role); err != nil {
+		return Grant{}, err
+	}
+	text, err := s.signToken(proved, now.Earliest.Truncate(time.Millisecond))
 	if err != nil {
 		return Grant{}, err
 	}
-	// The token may have a generation that has started after the exclusion of credential, as during a fetch of keys.
-	if !reflect.DeepEqual(s.getRole(getRoleKey(proved.role.Name)), proved.role) {
-		return Grant{}, errRoleChanged
-	}
 	record, err := s.VerifyToken(ctx, text)
-	return Grant{Text: text, Subject: proved.subject, Record: record}, err
+	if err != nil {
+		return Grant{}, err
+	}
+	return Grant{Text: text, Subject: proved.subject, Record: record}, nil
+}
+
+// authenticateWithin accepts or denies credential only if both ends of now give that result.
+func (s *Service) authenticateWithin(ctx context.Context, credential Credential, now signedset.TimeRange) (*proof, error) {
+	current := attempt{ctx: ctx, set: s.replica.Set, startedAt: time.Now(), now: now.Earliest, remoteKeys: &s.remoteKeys}
+	proved, err := credential.authenticate(&current)
+	if now.Latest.Equal(now.Earliest) {
+		return proved, err
+	}
+	current.now = now.Latest
+	if _, laterErr := credential.authenticate(&current); (laterErr == nil) != (err == nil) {
+		return nil, token.ErrUncertainTime
+	}
+	return proved, err
+}
+
+// confirmGeneration returns the generation for a token of role, which has accepted a credential. It fails unless role
+// is at least as new as that generation, because the token would outlast the revocation that follows an exclusion.
+func (s *Service) confirmGeneration(ctx context.Context, role *Role) (uint64, error) {
+	key := getRoleKey(role.Name)
+	generation, isConfirmed := s.replica.GetGeneration(key.Subject)
+	if !isConfirmed {
+		s.tokens.WaitForRefresh(ctx)
+		generation, isConfirmed = s.replica.GetGeneration(key.Subject)
+	}
+	if !isConfirmed {
+		return 0, token.ErrUnavailable
+	}
+	if !reflect.DeepEqual(s.getRole(key), role) {
+		return 0, errRoleChanged
+	}
+	return generation, nil
 }
 
 // mayIssue reports whether tokens of role give nothing that peer lacks. Only a maintainer can write their renewals
@@ -128,7 +165,7 @@ func (s *Service) signToken(proved *proof, now time.Time) (string, error) {
 	}
 	maxExpiry := getEarliest(now.Add(role.MaxTTL), signer.Certificate.NotAfter)
 	issued := claims{
-		roleName: role.Name, roleID: role.ID, generation: s.replica.GetGeneration(getRoleKey(role.Name).Subject),
+		roleName: role.Name, roleID: role.ID, generation: proved.generation,
 		secretID: proved.secretID, issuedAt: now, expiresAt: getEarliest(now.Add(role.TTL), maxExpiry),
 	}
 	issued.id.maxExpiryUnixMilliseconds = uint64(maxExpiry.UnixMilli())
@@ -147,6 +184,7 @@ func getEarliest(first, second time.Time) time.Time {
 
 // RenewToken makes the token of text last for increment from now, or for the TTL of its role if that is 0, but not
 // beyond its maximum TTL. It never shortens a lifetime. Once it has returned nil, every gateway honours the result.
+// Only after [client.ErrIndeterminate] can a failed renewal take effect.
 func (s *Service) RenewToken(ctx context.Context, text string, increment time.Duration) (token.Record, error) {
 	if !IsLoginToken(text) {
 		return token.Record{}, ErrNotRenewable
@@ -158,21 +196,19 @@ func (s *Service) RenewToken(ctx context.Context, text string, increment time.Du
 	if increment == 0 {
 		increment = verified.role.TTL
 	}
-	expiresAt := getEarliest(time.Now().UTC().Add(increment), verified.maxExpiry).Truncate(time.Millisecond)
+	now := s.tokens.GetTimeRange(time.Now()).Earliest
+	expiresAt := getEarliest(now.Add(increment), verified.maxExpiry).Truncate(time.Millisecond)
 	// A renewal in the copy may be an interrupted one, so only the token's own expiry is certain.
 	signedExpiry := getEarliest(verified.session.expiresAt, verified.maxExpiry)
 	if !verified.record.ExpiresAt.After(signedExpiry) &&
-		expiresAt.Sub(signedExpiry) < min(increment/minGainDivisor, maxSkippedGain) {
+		expiresAt.Sub(signedExpiry) < min(expiresAt.Sub(now)/minGainDivisor, maxSkippedGain) {
 		return verified.record, nil
 	}
 	if expiresAt.After(verified.record.ExpiresAt) {
 		verified.record.ExpiresAt = expiresAt
 	}
 	extension := renewal{verified.session.id.tagAndNonce, uint64(verified.record.ExpiresAt.UnixMilli())}
-	if err := s.writer.submitChange(ctx, verified.session.id.getRoleTag(), &extension, nil); err != nil {
-		return verified.record, wrapWriteError(client.ErrUnavailable, "renewal", err)
-	}
-	return verified.record, nil
+	return verified.record, s.writer.submitChange(ctx, verified.session.id.getRoleTag(), &extension, nil)
 }
 
 // RevokeToken revokes the token of text, which may also be one from `token create`.
@@ -192,18 +228,7 @@ func (s *Service) RevokeToken(ctx context.Context, text string) error {
 		}
 		tag = roleTag(revocation.Target[:])
 	}
-	if err := s.writer.submitChange(ctx, tag, nil, &revocation); err != nil {
-		return wrapWriteError(client.ErrIndeterminate, "revocation", err)
-	}
-	return nil
-}
-
-// wrapWriteError gives class to an error, unless it is a refusal without effect.
-func wrapWriteError(class error, change string, cause error) error {
-	if errors.Is(cause, client.ErrOverloaded) || errors.Is(cause, client.ErrPermissionDenied) {
-		return cause
-	}
-	return fmt.Errorf("%w: write the %s: %w", class, change, cause)
+	return s.writer.submitChange(ctx, tag, nil, &revocation)
 }
 
 // ListRoleNames returns the names of the roles in the gateway's copy.

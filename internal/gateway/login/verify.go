@@ -82,7 +82,8 @@ func (s *Service) verifySession(ctx context.Context, text string) (verdict, erro
 	// A later read may bring the role or a renewal. A renewal starts before the expiry, and ends within its timeout.
 	isSettled := func() bool {
 		return err == nil && isFresh || errors.Is(err, errRevoked) || err != nil && !readAt.Before(arrivedAt) ||
-			errors.Is(err, token.ErrExpired) && readAt.After(result.record.ExpiresAt.Add(maxChangeDuration))
+			errors.Is(err, token.ErrExpired) &&
+				s.tokens.GetTimeRange(readAt).Earliest.After(result.record.ExpiresAt.Add(maxChangeDuration))
 	}
 	if !isSettled() {
 		s.tokens.WaitForRefresh(ctx)
@@ -180,6 +181,11 @@ func (s *Service) checkSession(verified *session, now time.Time) (result verdict
 	if role == nil || role.ID != verified.roleID || !mayIssue(&signer.peer, role) {
 		return result, token.ErrUnknown
 	}
+	timeRange := s.tokens.GetTimeRange(now)
+	// Only a gateway of an earlier release with a fast clock has issued such a token.
+	if verified.issuedAt.Sub(timeRange.Latest) > token.MaxClockSkew {
+		return result, token.ErrUnknown
+	}
 	result.role = role
 	result.maxExpiry = getEarliest(time.UnixMilli(int64(verified.id.maxExpiryUnixMilliseconds)).UTC(),
 		getEarliest(verified.issuedAt.Add(role.MaxTTL), signer.certificate.NotAfter))
@@ -191,8 +197,5 @@ func (s *Service) checkSession(verified *session, now time.Time) (result verdict
 		Accessor: verified.accessor, Name: role.Name, Rights: role.Rights, Limits: role.Limits, IsFromLogin: true,
 		CreatedAt: verified.issuedAt, ExpiresAt: getEarliest(expiresAt, result.maxExpiry),
 	}
-	if result.record.IsExpired(now) {
-		return result, token.ErrExpired
-	}
-	return result, nil
+	return result, result.record.CheckExpiry(timeRange)
 }

@@ -40,9 +40,11 @@ var (
 type changeBatch struct {
 	expiriesByToken map[[12]byte]uint64
 	revocations     map[signedset.Revocation]struct{}
-	// done is closed once err is the result.
-	done chan struct{}
-	err  error
+	// deadline is the time after which no renewal is sent, as after a pause of the gateway.
+	deadline time.Time
+	// done is closed once both errors are the results.
+	done                      chan struct{}
+	renewalErr, revocationErr error
 }
 
 // entryWriter writes the renewals and revocations of one gateway. It is safe for concurrent use.
@@ -60,6 +62,7 @@ type entryWriter struct {
 }
 
 // submitChange returns nil once every later read finds extension or revocation, whichever is not nil.
+// Invariant: unless its error is [client.ErrIndeterminate], a failed change is never sent to a node.
 func (w *entryWriter) submitChange(
 	ctx context.Context, tag roleTag, extension *renewal, revocation *signedset.Revocation,
 ) error {
@@ -81,10 +84,17 @@ func (w *entryWriter) submitChange(
 	defer cancel()
 	select {
 	case <-batch.done:
-		return batch.err
+		if extension != nil {
+			return batch.renewalErr
+		}
+		return batch.revocationErr
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return newIndeterminateError(context.Cause(ctx))
 	}
+}
+
+func newIndeterminateError(cause error) error {
+	return fmt.Errorf("%w: write the change of the token: %w", client.ErrIndeterminate, cause)
 }
 
 func (w *entryWriter) addChange(extension *renewal, revocation *signedset.Revocation) (*changeBatch, error) {
@@ -93,7 +103,7 @@ func (w *entryWriter) addChange(extension *renewal, revocation *signedset.Revoca
 	if w.pending == nil {
 		w.pending = &changeBatch{
 			expiriesByToken: map[[12]byte]uint64{}, revocations: map[signedset.Revocation]struct{}{},
-			done: make(chan struct{}),
+			deadline: time.Now().Add(maxChangeDuration), done: make(chan struct{}),
 		}
 	}
 	switch batch := w.pending; {
@@ -120,22 +130,50 @@ func (w *entryWriter) runWrites(ctx context.Context) {
 		w.pending = nil
 		w.mutex.Unlock()
 		if batch != nil {
-			batch.err = w.writeBatch(ctx, batch)
+			w.writeBatch(ctx, batch)
 			close(batch.done)
 			_ = timing.SleepFor(ctx, minWriteInterval-time.Since(startedAt)) // The loop tests ctx.
 		}
 	}
 }
 
-func (w *entryWriter) writeBatch(ctx context.Context, batch *changeBatch) error {
+// writeBatch sets the results of batch. It sends a revocation in any case, but a renewal only after a write quorum has
+// answered: a renewal that reaches some nodes can make its token valid again after the expiry.
+func (w *entryWriter) writeBatch(ctx context.Context, batch *changeBatch) {
 	ctx, cancel := context.WithTimeout(admission.WithExemption(ctx), writeTimeout)
 	defer cancel()
-	contents := w.planRenewals(batch.expiriesByToken)
-	for revocation := range batch.revocations {
+	defer w.index.addArrivals()
+	var quorumErr error
+	if len(batch.revocations) == 0 {
+		quorumErr = w.replica.ProbeWriteQuorum(ctx)
+	} else if quorumErr = w.writeRevocations(ctx, batch.revocations); quorumErr != nil {
+		batch.revocationErr = newIndeterminateError(quorumErr)
+	}
+	if quorumErr == nil && time.Now().After(batch.deadline) {
+		quorumErr = context.DeadlineExceeded
+	}
+	if quorumErr != nil {
+		batch.renewalErr = fmt.Errorf("%w: the renewal has no effect: %w", client.ErrUnavailable, quorumErr)
+	} else if len(batch.expiriesByToken) > 0 {
+		batch.renewalErr = w.writeRenewals(ctx, batch.expiriesByToken)
+	}
+}
+
+func (w *entryWriter) writeRevocations(ctx context.Context, revocations map[signedset.Revocation]struct{}) error {
+	var contents []signedset.Content
+	for revocation := range revocations {
 		contents = append(contents, revocation.CreateContent())
 	}
-	defer w.index.addArrivals()
 	return w.replica.WriteEntries(ctx, w.replica.SignEntries(contents...)...)
+}
+
+func (w *entryWriter) writeRenewals(ctx context.Context, expiries map[[12]byte]uint64) error {
+	if err := w.replica.WriteEntries(ctx, w.replica.SignEntries(w.planRenewals(expiries)...)...); err != nil {
+		// The next version of the open entry would repeat these renewals.
+		w.openEntry, w.openExpiries = signedset.Content{}, nil
+		return newIndeterminateError(err)
+	}
+	return nil
 }
 
 // planRenewals adds expiries to the open entry, and opens another whenever that is full or has expired.

@@ -36,12 +36,10 @@ func (r Registry) CreateLimitedToken(
 		return "", Record{}, fmt.Errorf("token lifetime is %v, expected 0 or more", lifetime)
 	}
 	text = generateText()
-	record = Record{Name: name, Rights: rights, CreatedAt: time.Now().UTC().Truncate(time.Millisecond), Limits: limits}
+	record = Record{Name: name, Rights: rights, Limits: limits}
 	record.digest, _ = hashText(text)
 	record.Accessor = record.digest.formatAccessor()
-	if lifetime > 0 {
-		record.ExpiresAt = record.CreatedAt.Add(lifetime).Truncate(time.Millisecond)
-	}
+	record.setTimes(time.Now(), lifetime)
 	content := record.createContent()
 	if size := len(content.Payload); size > signedset.MaxPayloadSize {
 		return "", Record{}, fmt.Errorf("token has %d bytes, the limit is %d bytes", size, signedset.MaxPayloadSize)
@@ -49,15 +47,17 @@ func (r Registry) CreateLimitedToken(
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	listContents := func(current *view) []signedset.Content {
+		record.setTimes(current.clock.GetRange(time.Now()).Earliest, lifetime)
+		content = record.createContent()
 		content.HorizonIndex = current.replica.SelectHorizonIndex(content.ExpiryUnixMilliseconds)
 		return []signedset.Content{content}
 	}
-	current, err := r.writeWithMaintenance(ctx, listContents)
+	current, err := r.writeWithMaintenance(ctx, r.openForCommand(), listContents)
 	if err != nil {
 		return "", Record{}, err
 	}
-	isLost := current.replica.GetEntry(content.Key) == nil || record.IsExpired(current.quorumTime)
-	if isLost && !record.IsExpired(time.Now()) {
+	isLost := current.replica.GetEntry(content.Key) == nil || record.IsExpired(current.clock.QuorumTime)
+	if isLost && !record.IsExpired(current.clock.GetRange(time.Now()).Earliest) {
 		return "", Record{}, fmt.Errorf("the nodes drop a token that expires at %s: this host's clock is slow, "+
 			"or theirs are fast; correct it, or choose a longer lifetime", record.ExpiresAt.Format(time.RFC3339))
 	}
@@ -66,9 +66,10 @@ func (r Registry) CreateLimitedToken(
 
 // writeWithMaintenance converts the table of an earlier release. It then writes the result of listContents, with
 // the operator's writer key and the horizons.
-func (r Registry) writeWithMaintenance(ctx context.Context, listContents func(*view) []signedset.Content) (*view, error) {
-	replica, err := r.openAsOperator()
-	if err != nil {
+func (r Registry) writeWithMaintenance(
+	ctx context.Context, replica *signedset.Replica, listContents func(*view) []signedset.Content,
+) (*view, error) {
+	if _, err := requireOperator(replica); err != nil {
 		return nil, err
 	}
 	current, err := r.readView(ctx, replica, nil)
@@ -117,7 +118,7 @@ func (r Registry) RevokeToken(ctx context.Context, accessor string) (Record, err
 // RevokeAllTokens revokes each token that was created, or has logged in, before the call. It does not read the
 // table of an earlier release, so it also discards one that is lost or no longer verifies.
 func (r Registry) RevokeAllTokens(ctx context.Context) error {
-	_, err := r.ChangeEntriesInOrder(ctx, func(set *signedset.Set) ([][]signedset.Content, error) {
+	_, err := r.ChangeEntriesInOrder(ctx, func(set Copy) ([][]signedset.Content, error) {
 		contents := []signedset.Content{{Key: migrationKey, Version: versionDiscarded}}
 		for _, entry := range set.ListEntries(signedset.KindToken) {
 			contents = append(contents, createRevocation(entry.Content))
@@ -140,7 +141,7 @@ func (r Registry) RevokeAllTokens(ctx context.Context) error {
 func (r Registry) SignTable(ctx context.Context) error {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	current, err := r.writeWithMaintenance(ctx, func(current *view) (contents []signedset.Content) {
+	current, err := r.writeWithMaintenance(ctx, r.Store.OpenSignedSet(), func(current *view) (contents []signedset.Content) {
 		for _, entry := range current.replica.ListEntriesOfOldAuthorities() {
 			contents = append(contents, entry.Content)
 		}
@@ -159,7 +160,7 @@ func (r Registry) SignTable(ctx context.Context) error {
 func (r Registry) ListTokens(ctx context.Context) (records []Record, err error) {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	current, err := r.readView(ctx, r.Store.OpenSignedSet(), nil)
+	current, err := r.readView(ctx, r.openForCommand(), nil)
 	if err != nil {
 		return nil, err
 	}

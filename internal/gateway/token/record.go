@@ -81,6 +81,26 @@ func (r *Record) IsExpired(now time.Time) bool {
 	return !r.ExpiresAt.IsZero() && !now.Before(r.ExpiresAt)
 }
 
+// CheckExpiry returns [ErrExpired] if the token has expired by all clocks, and [ErrUncertainTime] if by some.
+func (r *Record) CheckExpiry(now signedset.TimeRange) error {
+	switch {
+	case r.IsExpired(now.Earliest):
+		return ErrExpired
+	case r.IsExpired(now.Latest):
+		return ErrUncertainTime
+	default:
+		return nil
+	}
+}
+
+// setTimes takes a lifetime of 0 for no expiry.
+func (r *Record) setTimes(createdAt time.Time, lifetime time.Duration) {
+	r.CreatedAt = createdAt.UTC().Truncate(time.Millisecond)
+	if lifetime > 0 {
+		r.ExpiresAt = r.CreatedAt.Add(lifetime).Truncate(time.Millisecond)
+	}
+}
+
 func (r *Record) codeFields(c *codec.Codec) {
 	c.Array(r.digest[:])
 	r.Accessor = r.digest.formatAccessor()

@@ -50,19 +50,27 @@ func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFu
 	return context.WithTimeout(ctx, defaultTimeout)
 }
 
+// openForCommand omits the entries whose number the holder of a role's credential controls.
+func (r Registry) openForCommand() *signedset.Replica {
+	return r.Store.OpenSignedSet().OpenWithoutLoginChanges()
+}
+
 func (r Registry) openAsOperator() (*signedset.Replica, error) {
-	replica := r.Store.OpenSignedSet()
+	return requireOperator(r.openForCommand())
+}
+
+func requireOperator(replica *signedset.Replica) (*signedset.Replica, error) {
 	if peer := replica.GetPeer(); peer.Role != identity.RoleOperator {
 		return nil, fmt.Errorf("%w: certificate names %v, expected an operator", client.ErrPermissionDenied, peer)
 	}
 	return replica, nil
 }
 
-func readEntries(ctx context.Context, replica *signedset.Replica) (quorumTime time.Time, err error) {
-	if quorumTime, err = replica.ReadEntries(ctx); errors.Is(err, signedset.ErrNoQuorum) {
+func readEntries(ctx context.Context, replica *signedset.Replica) (clock signedset.Clock, err error) {
+	if clock, err = replica.ReadEntriesAndClocks(ctx); errors.Is(err, signedset.ErrNoQuorum) {
 		err = fmt.Errorf("%w: read the tokens: %w", client.ErrUnavailable, err)
 	}
-	return quorumTime, err
+	return clock, err
 }
 
 func writeContents(ctx context.Context, replica *signedset.Replica, contents ...signedset.Content) error {
@@ -76,21 +84,39 @@ func newWriteError(cause error) error {
 	return fmt.Errorf("%w: write the tokens: %w", client.ErrIndeterminate, cause)
 }
 
+// Copy is the signed set after a read, without the renewals and revocations of single login tokens.
+type Copy struct {
+	*signedset.Set
+	// Time is that of the end of the read.
+	Time signedset.TimeRange
+}
+
+func readCopy(ctx context.Context, replica *signedset.Replica) (Copy, error) {
+	clock, err := readEntries(ctx, replica)
+	return Copy{Set: replica.Set, Time: clock.GetRange(time.Now())}, err
+}
+
 // ReadEntries returns a current copy of the signed set.
-func (r Registry) ReadEntries(ctx context.Context) (*signedset.Set, error) {
+func (r Registry) ReadEntries(ctx context.Context) (Copy, error) {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	replica := r.Store.OpenSignedSet()
-	_, err := readEntries(ctx, replica)
-	return replica.Set, err
+	return readCopy(ctx, r.openForCommand())
+}
+
+// VerifyEntries returns nil if every entry of the signed set is under a trusted authority.
+func (r Registry) VerifyEntries(ctx context.Context) error {
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	_, err := r.readView(ctx, r.Store.OpenSignedSet(), nil)
+	return err
 }
 
 // ChangeEntries reads the signed set as an operator, and writes the contents that planContents returns for it.
 // The returned set also holds the concurrent changes that the write has met.
 func (r Registry) ChangeEntries(
-	ctx context.Context, planContents func(*signedset.Set) ([]signedset.Content, error),
+	ctx context.Context, planContents func(Copy) ([]signedset.Content, error),
 ) (*signedset.Set, error) {
-	return r.ChangeEntriesInOrder(ctx, func(set *signedset.Set) ([][]signedset.Content, error) {
+	return r.ChangeEntriesInOrder(ctx, func(set Copy) ([][]signedset.Content, error) {
 		contents, err := planContents(set)
 		return [][]signedset.Content{contents}, err
 	})
@@ -98,7 +124,7 @@ func (r Registry) ChangeEntries(
 
 // ChangeEntriesInOrder is [Registry.ChangeEntries] with several writes, each after the success of the previous one.
 func (r Registry) ChangeEntriesInOrder(
-	ctx context.Context, planWrites func(*signedset.Set) ([][]signedset.Content, error),
+	ctx context.Context, planWrites func(Copy) ([][]signedset.Content, error),
 ) (*signedset.Set, error) {
 	replica, err := r.openAsOperator()
 	if err != nil {
@@ -106,10 +132,11 @@ func (r Registry) ChangeEntriesInOrder(
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	if _, err := readEntries(ctx, replica); err != nil {
+	current, err := readCopy(ctx, replica)
+	if err != nil {
 		return nil, err
 	}
-	writes, err := planWrites(replica.Set)
+	writes, err := planWrites(current)
 	if err != nil {
 		return nil, err
 	}
@@ -123,8 +150,8 @@ func (r Registry) ChangeEntriesInOrder(
 
 // view holds all tokens after a read.
 type view struct {
-	replica    *signedset.Replica
-	quorumTime time.Time
+	replica *signedset.Replica
+	clock   signedset.Clock
 	// migrationVersion is that of the migration entry. While it is versionCopied, tableCopy is the payload that
 	// the entry has or is to get, and earlierRecords holds its tokens.
 	migrationVersion uint64
@@ -143,7 +170,7 @@ type decodedEntry struct {
 func (r Registry) readView(ctx context.Context, replica *signedset.Replica, tableCopy []byte) (*view, error) {
 	current := &view{replica: replica}
 	var err error
-	if current.quorumTime, err = readEntries(ctx, replica); err != nil {
+	if current.clock, err = readEntries(ctx, replica); err != nil {
 		return nil, err
 	}
 	if replica.GetEntry(migrationKey) == nil && tableCopy == nil {
@@ -169,10 +196,10 @@ func (r Registry) readView(ctx context.Context, replica *signedset.Replica, tabl
 
 // getExpiryTime needs the nodes to agree, because the operator's clock may be fast.
 func (v *view) getExpiryTime() time.Time {
-	if now := time.Now(); now.Before(v.quorumTime) {
+	if now := time.Now(); now.Before(v.clock.QuorumTime) {
 		return now
 	}
-	return v.quorumTime
+	return v.clock.QuorumTime
 }
 
 // findRecord returns nil for an unknown or revoked token. Its duration depends on the digest, which

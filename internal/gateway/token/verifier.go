@@ -3,6 +3,7 @@ package token
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,9 @@ const (
 	// DefaultMaxAge is the default age beyond which a copy of the tokens is unusable.
 	DefaultMaxAge = 30 * time.Second
 
+	// MaxClockSkew is the largest difference from the nodes' clocks with which a gateway is ready.
+	MaxClockSkew = time.Minute
+
 	// minRefreshInterval bounds the reads that requests with unknown tokens cause.
 	minRefreshInterval = 100 * time.Millisecond
 	// At most maxWaiterCount requests wait for a refresh, each for up to waitTimeout.
@@ -35,9 +39,11 @@ const (
 
 // Errors of [Verifier.VerifyToken].
 var (
-	ErrUnknown     = errors.New("token is missing, unknown or revoked")
-	ErrExpired     = errors.New("token has expired")
-	ErrUnavailable = errors.New("cannot verify the token: the gateway has no current token table")
+	ErrUnknown       = errors.New("token is missing, unknown or revoked")
+	ErrExpired       = errors.New("token has expired")
+	ErrUnavailable   = errors.New("cannot verify the token: the gateway has no current token table")
+	ErrUncertainTime = fmt.Errorf("%w: the clocks of the gateway and the nodes disagree on whether the credential "+
+		"is valid", client.ErrUnavailable)
 )
 
 // snapshot is the result of a read. Its view also shows later entries.
@@ -176,6 +182,17 @@ func (v *Verifier) GetReadTime(now time.Time) (readAt time.Time, isFresh bool) {
 	return current.readAt, v.isFresh(current, now)
 }
 
+// GetTimeRange returns the time by which tokens are dated and judged at now, which is a result of [time.Now].
+func (v *Verifier) GetTimeRange(now time.Time) signedset.TimeRange {
+	return v.current.Load().clock.GetRange(now)
+}
+
+// IsClockSkewed reports whether the local clock differs from those of the nodes by more than [MaxClockSkew].
+func (v *Verifier) IsClockSkewed() bool {
+	now := v.GetTimeRange(time.Now())
+	return now.Latest.Sub(now.Earliest) > MaxClockSkew
+}
+
 // PlanRevocation returns the revocation with which a gateway ends the token of text.
 func (v *Verifier) PlanRevocation(text string) (signedset.Revocation, error) {
 	tokenDigest, _ := hashText(text)
@@ -219,13 +236,12 @@ func (v *Verifier) VerifyToken(ctx context.Context, text string) (Record, error)
 		return Record{Accessor: tokenDigest.formatAccessor()}, ErrUnavailable
 	case record == nil:
 		return Record{Accessor: tokenDigest.formatAccessor()}, ErrUnknown
-	case record.IsExpired(now):
-		return *record, ErrExpired
-	case !v.isFresh(current, now):
-		return *record, ErrUnavailable
-	default:
-		return *record, nil
 	}
+	err := record.CheckExpiry(current.clock.GetRange(now))
+	if err == nil && !v.isFresh(current, now) {
+		err = ErrUnavailable
+	}
+	return *record, err
 }
 
 // WaitForRefresh requests a read, and waits for its end unless that takes long or too many callers wait.

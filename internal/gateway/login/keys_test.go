@@ -1,0 +1,61 @@
+package login
+
+import (
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/stretchr/testify/require"
+)
+
+func TestKeySetWithoutAUsableKeyWithdrawsTheCachedOnes(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		key, gateway, role, server := generateKey(t), f.startGateway(0), createJWTRole(nil), new(keyServer)
+		gateway.remoteKeys.transport, role.KeySetURL = server, testIssuer+"/keys"
+		f.setRole(role)
+		logInWithSet := func(keySet []byte) error {
+			server.keySet = keySet
+			source := gateway.remoteKeys.getSource(&role)
+			source.state.Store(&keyState{keys: source.state.Load().keys, fetchedAt: time.Now().Add(-keyRefreshAge)})
+			_, err := gateway.LogIn(t.Context(), signJWT(t, jose.ES256, key, nil))
+			return err
+		}
+		for keySet, expected := range map[string]error{
+			`{"keys":[]}`:                             errUnknownSigner,
+			`{"keys":null}`:                           errUnknownSigner,
+			`{"keys":[{"kty":"unknown"}]}`:            errUnknownSigner,
+			`{"keys":[{"kty":"oct","k":"c2VjcmV0"}]}`: errUnknownSigner,
+			string(encodeKeySet(t, key)):              errUnknownSigner,
+			`{"error":"try again"}`:                   nil,
+			`<html>`:                                  nil,
+		} {
+			require.NoError(t, logInWithSet(encodeKeySet(t, key.Public())))
+			require.ErrorIs(t, logInWithSet([]byte(keySet)), expected, "%.20s", keySet)
+		}
+	})
+}
+
+func TestFlawInAnOptionalFieldDropsNoKey(t *testing.T) {
+	key := generateKey(t)
+	keySet := strings.Replace(string(encodeKeySet(t, key.Public())), `"kty"`, `"x5c":["?"],"x5t":"?","kty"`, 1)
+	keys, err := parseKeySet([]byte(keySet))
+	require.NoError(t, err)
+	require.True(t, key.PublicKey.Equal(keys[0].Key))
+}
+
+func TestAuthorityOfACertificateChainSignsNoJWT(t *testing.T) {
+	root := issueCertificate(t, nil, x509.Certificate{IsCA: true, Subject: pkix.Name{CommonName: "root"}})
+	selfSigned := issueCertificate(t, nil, x509.Certificate{IsCA: true, Subject: pkix.Name{CommonName: "other"}})
+	leaf := issueCertificate(t, root, x509.Certificate{})
+	var content []byte
+	for _, certificate := range []*testCertificate{leaf, root, selfSigned} {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
+	}
+	keys, err := parsePEMKeys(content)
+	require.NoError(t, err)
+	require.Equal(t, []jose.JSONWebKey{{Key: leaf.PublicKey}, {Key: selfSigned.PublicKey}}, keys)
+}
