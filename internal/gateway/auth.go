@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -42,18 +43,41 @@ func getRequestToken(request *http.Request) string {
 }
 
 func (e *exchange) authenticateRequest() (err error) {
-	e.token, err = e.tokens.VerifyToken(e.request.Context(), getRequestToken(e.request))
+	text := getRequestToken(e.request)
+	e.token, err = e.tokens.VerifyToken(e.request.Context(), text)
 	if errors.Is(err, token.ErrExpired) {
 		e.meter.CountOutcome(&e.token, usage.OutcomeExpired)
 	}
 	if err != nil {
 		return convertTokenError(err)
 	}
+	e.tokenText = text
 	if e.request.URL.Path == revokeSelfPath {
 		// A thief who uses up the rate must not keep the owner from revoking the token.
 		e.token.RateLimit, e.token.TotalRateLimit = 0, 0
 	}
 	return convertTokenError(e.meter.AdmitRequest(&e.token, e.request.RemoteAddr, e.arrivedAt))
+}
+
+// confirmToken returns nil if the token of the request, if it has one, still permits all that it did on arrival.
+//
+// Invariant: no change is proposed, and no result of a read is sent, after a wait that a confirmation has not followed.
+// The bounds on revocation and expiry thus do not depend on how long a request takes.
+func (e *exchange) confirmToken(ctx context.Context) error {
+	if e.tokenText == "" {
+		return nil
+	}
+	current, err := e.tokens.VerifyToken(ctx, e.tokenText)
+	switch {
+	case err != nil:
+		return convertTokenError(err)
+	case !current.AllowsAddress(e.record.RemoteAddress):
+		return convertTokenError(usage.ErrAddressDenied)
+	case current.Rights != e.token.Rights && !current.Rights.Covers(e.token.Rights):
+		return errRightsChanged
+	default:
+		return nil
+	}
 }
 
 // convertTokenError leaves the errors of package client to classifyError.
@@ -202,7 +226,7 @@ func (e *exchange) serveLookup() error {
 		return err
 	}
 	description := object{
-		"id": getRequestToken(e.request), "accessor": e.token.Accessor, "policies": []string{"default"},
+		"id": e.tokenText, "accessor": e.token.Accessor, "policies": []string{"default"},
 		"ttl": getTTLSeconds(&e.token), "expire_time": nil, "renewable": e.token.IsFromLogin, "type": "service",
 		"display_name": e.token.Name, "meta": describeMetadata(&e.token), "creation_time": e.token.CreatedAt.Unix(),
 		"num_uses": 0, "orphan": true,
@@ -230,13 +254,15 @@ func (e *exchange) serveRenewal() error {
 	if err != nil {
 		return err
 	}
-	text := getRequestToken(e.request)
-	renewed, err := e.logins.RenewToken(e.request.Context(), text, increment)
+	if err := e.logStart(); err != nil {
+		return err
+	}
+	renewed, err := e.logins.RenewToken(e.request.Context(), e.tokenText, increment)
 	if err != nil {
 		return convertTokenError(err)
 	}
 	e.token = renewed
-	e.writeAuth(text)
+	e.writeAuth(e.tokenText)
 	return nil
 }
 
@@ -268,7 +294,7 @@ func (e *exchange) serveRevocation() error {
 	if err := e.logStart(); err != nil {
 		return err
 	}
-	if err := e.logins.RevokeToken(e.request.Context(), getRequestToken(e.request)); err != nil {
+	if err := e.logins.RevokeToken(e.request.Context(), e.tokenText); err != nil {
 		return convertTokenError(err)
 	}
 	e.writeResponse(http.StatusNoContent, "", nil)

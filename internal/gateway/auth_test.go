@@ -29,8 +29,9 @@ type loginFixture struct {
 	handler  *Handler
 	log      gatewaytest.Log
 	secretID string
-	// loginBody logs in at the role.
-	loginBody string
+	// credential and loginBody log in at the role.
+	credential login.AppRole
+	loginBody  string
 	// remoteAddress is the source of each request.
 	remoteAddress string
 }
@@ -50,6 +51,7 @@ func runWithLogins(t *testing.T, limits token.Limits, test func(*testing.T, *log
 		f := &loginFixture{t: t, remoteAddress: "192.0.2.1:1"}
 		f.secretID, _, err = admin.CreateSecretID(t.Context(), role.Name, 0)
 		require.NoError(t, err)
+		f.credential = login.AppRole{RoleID: role.ID.String(), SecretID: f.secretID}
 		f.loginBody = `{"role_id":"` + role.ID.String() + `\n","secret_id":"` + f.secretID + `\n"}`
 		registry := cluster.OpenRegistry(cluster.IssueCredentials(tokentest.Gateway), 0)
 		verifier, logger := token.NewVerifier(registry, token.DefaultMaxAge), slog.New(slog.DiscardHandler)

@@ -28,6 +28,14 @@ var (
 	errChangeTooOld = fmt.Errorf("the request arrived more than %v ago", maxChangeAge)
 )
 
+// checkChange returns an error unless the change of the request may be proposed now.
+func (e *exchange) checkChange(ctx context.Context) error {
+	if err := e.confirmToken(ctx); err != nil {
+		return err
+	}
+	return e.checkCaller(ctx)
+}
+
 // checkCaller returns an error if the caller has left. net/http cancels ctx, the request's context,
 // only some time after a disconnect, and a paused gateway may resume a write first.
 func (e *exchange) checkCaller(ctx context.Context) error {

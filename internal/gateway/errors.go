@@ -48,9 +48,10 @@ type responseError struct {
 func (e *responseError) Error() string { return e.message }
 
 var (
-	errLogFailed    = &responseError{statusRefused, classUnavailable, "gateway cannot write its access log"}
-	errStartTimeout = fmt.Errorf("%w: the request was canceled or did not start within %v; it has no effect", client.ErrUnavailable, client.DefaultTimeout)
-	errOverloaded   = &responseError{statusRefused, classOverloaded, "gateway is at its limit of concurrent requests"}
+	errLogFailed     = &responseError{statusRefused, classUnavailable, "gateway cannot write its access log"}
+	errStartTimeout  = fmt.Errorf("%w: the request was canceled or did not start within %v; it has no effect", client.ErrUnavailable, client.DefaultTimeout)
+	errRightsChanged = &responseError{statusRefused, classUnavailable, "the rights of the token have changed during the request, which has no effect"}
+	errOverloaded    = &responseError{statusRefused, classOverloaded, "gateway is at its limit of concurrent requests"}
 )
 
 func newDeniedError(reason string) error {

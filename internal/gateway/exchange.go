@@ -30,13 +30,17 @@ type exchange struct {
 	// body is nil until receiveBody has read one.
 	body []byte
 	// path is empty unless the request names a valid path.
-	path   string
-	token  token.Record
-	record accesslog.Record
+	path  string
+	token token.Record
+	// tokenText is empty until the token is verified.
+	tokenText string
+	record    accesslog.Record
 	// hasStartRecord is true once the log holds the intent to change path.
 	hasStartRecord bool
 	// readStart has no receipt except in a read, whose start record is synced while the cluster answers.
 	readStart pendingRecord
+	// workSlots is nil unless the request holds one of them.
+	workSlots *slotPool
 }
 
 func (e *exchange) authorizeRequest(required access.Permission) error {
@@ -110,9 +114,23 @@ func (e *exchange) logOutcome(outcome string, status int) error {
 	return err
 }
 
+// confirmRead confirms the token after the last wait of a read, which is that for its start record.
+func (e *exchange) confirmRead() error {
+	if e.readStart.receipt != nil {
+		_ = e.readStart.receipt.WaitUntilDurable() // logOutcome reports the error.
+	}
+	return e.confirmToken(e.request.Context())
+}
+
 // writeResponse logs the outcome and then responds. class is empty for a success.
 // If the log fails, only a change that has already run is reported as it ended.
 func (e *exchange) writeResponse(status int, class errorClass, body []byte) {
+	if isResult := class == "" || class == classNotFound; isResult && !e.hasStartRecord {
+		if err := e.confirmRead(); err != nil {
+			refusal := classifyError(err, false)
+			status, class, body = refusal.status, refusal.class, refusal.formatBody()
+		}
+	}
 	outcome := outcomeSuccess
 	if class != "" {
 		outcome = string(class)
@@ -125,6 +143,7 @@ func (e *exchange) writeResponse(status int, class errorClass, body []byte) {
 	} else if e.logOutcome(outcome, status) != nil && !e.hasStartRecord {
 		status, class, body = errLogFailed.status, errLogFailed.class, errLogFailed.formatBody()
 	}
+	e.releaseWorkSlot()
 	if class != "" {
 		e.writer.Header().Set(errorClassHeader, string(class))
 	}

@@ -64,9 +64,8 @@ type Handler struct {
 	store            Store
 	tokens           TokenVerifier
 	log              AccessLog
-	maxInFlightCount int64
-	inFlightCount    atomic.Int64
-	listingCount     atomic.Int64
+	operationSlots   *slotPool
+	listingSlots     *slotPool
 	anonymousLimiter *rate.Limiter
 	refusals         refusalBudgets
 	omittedCount     atomic.Int64
@@ -81,7 +80,8 @@ type Handler struct {
 // are running.
 func NewHandler(store Store, tokens TokenVerifier, log AccessLog, maxInFlightCount int) *Handler {
 	return &Handler{
-		store: store, tokens: tokens, log: log, maxInFlightCount: int64(maxInFlightCount),
+		store: store, tokens: tokens, log: log,
+		operationSlots: newSlotPool(maxInFlightCount), listingSlots: newSlotPool(maxListingCount),
 		anonymousLimiter: rate.NewLimiter(anonymousRecordsPerSecond, anonymousRecordsPerSecond),
 		refusals:         newRefusalBudgets(),
 		patches:          patchQueues{queues: map[string]*patchQueue{}},
@@ -152,14 +152,17 @@ func (e *exchange) runOperation(selected operation) error {
 	if err := e.authorizeRequest(selected.required); err != nil {
 		return err
 	}
-	defer e.inFlightCount.Add(-1)
-	if e.inFlightCount.Add(1) > e.maxInFlightCount {
-		return errOverloaded
+	if e.isBacklogged() {
+		e.Limiter.RecordRefusal()
+		return errShed
 	}
+	return e.runWithSlot(e.operationSlots, func() error { return e.startOperation(selected) })
+}
+
+func (e *exchange) startOperation(selected operation) error {
 	if err := e.checkInput(selected.hasBody, selected.parameterNames...); err != nil {
 		return err
 	}
-	defer func() { clear(e.body) }()
 	if reservation, err := e.reserveSlot(selected); err != nil {
 		return err
 	} else if reservation != nil {
@@ -175,7 +178,11 @@ func (e *exchange) runOperation(selected operation) error {
 		if e.request.Context().Err() != nil || time.Since(e.arrivedAt) > client.DefaultTimeout {
 			return errStartTimeout
 		}
-		ctx, cancel := coordinator.WithCallerCheck(e.request.Context(), e.checkCaller)
+		// A refused change can also reveal the state of its path.
+		if err := e.confirmToken(e.request.Context()); err != nil {
+			return err
+		}
+		ctx, cancel := coordinator.WithCallerCheck(e.request.Context(), e.checkChange)
 		defer cancel()
 		e.request = e.request.WithContext(ctx)
 	}

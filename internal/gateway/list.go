@@ -46,11 +46,12 @@ func (e *exchange) serveList(prefix string) error {
 	if after != "" {
 		after = prefix + after
 	}
-	defer e.listingCount.Add(-1)
-	if e.listingCount.Add(1) > maxListingCount {
-		return errOverloaded
-	}
-	keys, err := e.listKeys(client.ListOptions{Prefix: prefix, After: after, IsRecursive: e.query.isRecursive}, limit)
+	options := client.ListOptions{Prefix: prefix, After: after, IsRecursive: e.query.isRecursive}
+	return e.runWithSlot(e.listingSlots, func() error { return e.writeKeys(options, limit) })
+}
+
+func (e *exchange) writeKeys(options client.ListOptions, limit int) error {
+	keys, err := e.listKeys(options, limit)
 	switch {
 	case err != nil:
 		return classifyError(err, false)

@@ -41,24 +41,29 @@ var (
 	retryAfter = []string{"1"}
 )
 
+// isShedding is false for a patch, because it waits for the other patches of its path.
+func (e *exchange) isShedding() bool {
+	return e.Limiter != nil && e.Limiter.IsShedding() && e.request.Method != http.MethodPatch
+}
+
+// isBacklogged reports whether the request has waited too long in its HTTP/2 connection while the limiter sheds.
+func (e *exchange) isBacklogged() bool {
+	if !e.isShedding() || e.request.ProtoMajor == 1 {
+		return false
+	}
+	conn := e.getConnection()
+	return conn != nil && conn.getBacklogTime(e.arrivedAt) > maxInputBacklogTime
+}
+
 // reserveSlot waits for the admission of the request, before it is logged or parsed. It returns no reservation
-// unless the limiter is shedding. A patch gets none, because it waits for the other patches of its path.
+// unless the limiter is shedding.
 func (e *exchange) reserveSlot(selected operation) (*admission.Reservation, error) {
-	if e.Limiter == nil || !e.Limiter.IsShedding() || e.request.Method == http.MethodPatch {
+	if !e.isShedding() {
 		return nil, nil //nolint:nilnil // The store then admits each operation itself.
 	}
 	class := admission.ClassWrite
 	if selected.required == access.Read {
 		class = admission.ClassRead
-	}
-	if conn := e.getConnection(); conn != nil && e.request.ProtoMajor > 1 &&
-		conn.getBacklogTime(e.arrivedAt) > maxInputBacklogTime {
-		e.Limiter.RecordRefusal()
-		return nil, errShed
-	}
-	// A slow upload must not occupy a slot.
-	if err := e.receiveBody(); err != nil {
-		return nil, err
 	}
 	reservation, err := e.Limiter.ReserveSlot(e.request.Context(), class)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/core/access"
 )
 
 // object is a JSON object of a response outside the data path. Data responses
@@ -57,6 +58,9 @@ func (e *exchange) writeWrapped(status int, class errorClass, contentSize int, a
 // writeVersion answers a write that stored the version in metadata.
 func (e *exchange) writeVersion(metadata client.Metadata) {
 	e.record.Version = metadata.Version
+	if !e.token.Rights.Allows(access.Read, e.path) {
+		metadata.CustomMetadata = client.CustomMetadata{}
+	}
 	e.writeWrapped(http.StatusOK, "", 0, versionState{Metadata: metadata}.appendMetadata)
 }
 

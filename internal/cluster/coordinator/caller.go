@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -22,6 +23,14 @@ func WithCallerCheck(parent context.Context, checkCaller func(context.Context) e
 		return ctx.Err() == nil && (!hasParentCheck || isParentWaiting())
 	}
 	return context.WithValue(ctx, callerCheckKey{}, isWaiting), func() { cancel(nil) }
+}
+
+// CheckCaller runs the checks of [WithCallerCheck] in ctx, for a change that no [register.Writer] makes.
+func CheckCaller(ctx context.Context) error {
+	if isWaiting, hasCheck := ctx.Value(callerCheckKey{}).(func() bool); hasCheck && !isWaiting() {
+		return cmp.Or(context.Cause(ctx), context.Canceled)
+	}
+	return context.Cause(ctx)
 }
 
 func (e *execution) applyCallerCheck(ctx context.Context, writer *register.Writer) {

@@ -49,6 +49,11 @@ type Account struct {
 	IsRole bool
 }
 
+// GetAccount returns the account of the token of record.
+func GetAccount(record *token.Record) Account {
+	return Account{Name: record.Name, IsRole: record.IsFromLogin}
+}
+
 // OtherAccount counts for the accounts beyond [MaxSeriesCount]. No token or role can have its name.
 var OtherAccount = Account{Name: "(other)"}
 
@@ -133,7 +138,7 @@ func (m *Meter) sweepBuckets(now time.Duration) {
 
 // CountOutcome counts one request of record, which must have a name that an operator has chosen.
 func (m *Meter) CountOutcome(record *token.Record, outcome Outcome) {
-	account, current := Account{Name: record.Name, IsRole: record.IsFromLogin}, *m.counters.Load()
+	account, current := GetAccount(record), *m.counters.Load()
 	found := current[account]
 	if found == nil && len(current) <= MaxSeriesCount {
 		found = m.updateAccounts([]Account{account}, false)[account]
