@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -148,6 +149,10 @@ func (c *Client) UpdatePolicy(ctx context.Context, change PolicyChange) error {
 	contents := change.planEntries(set)
 	if len(contents) == 0 {
 		return nil
+	}
+	// The versions of contents precede the check, so each change that starts after the caller has left outranks them.
+	if err := coordinator.CheckCaller(ctx); err != nil {
+		return fmt.Errorf("%w: the policy is unchanged: %w", ErrUnavailable, err)
 	}
 	err := set.WriteEntries(ctx, set.SignEntries(contents...)...)
 	if err == nil {

@@ -30,7 +30,6 @@ type Store interface {
 	Get(ctx context.Context, path string) (client.Secret, error)
 	Put(ctx context.Context, path string, value []byte) (client.Metadata, error)
 	PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error)
-	Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error)
 	ApplyAction(ctx context.Context, path string, action client.Action, expectedVersion uint64) (uint64, error)
 	List(ctx context.Context, options client.ListOptions) (client.Page, error)
 	GetVersion(ctx context.Context, path string, version uint64) (client.Secret, error)

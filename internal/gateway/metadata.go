@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -83,42 +81,27 @@ func (e *exchange) servePutMetadata() error {
 	return e.finishChange(err)
 }
 
-// servePatchMetadata makes its change conditional on the revision that it has read.
 func (e *exchange) servePatchMetadata() error {
 	change, fields, err := e.readSettingsChange()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(e.request.Context(), patchTimeout)
-	defer cancel()
-	timeoutErr := e.patches.runAttempts(ctx, e.path, func() bool {
-		err = e.applyMetadataPatch(&change, fields)
-		return !errors.Is(err, client.ErrConflict)
-	})
-	if timeoutErr != nil {
-		return timeoutErr
-	}
-	return e.finishChange(err)
+	return e.finishChange(e.repeatPatch(func() error { return e.applyMetadataPatch(change, fields) }))
 }
 
-// applyMetadataPatch leaves in change the revision of its attempt.
-func (e *exchange) applyMetadataPatch(change *client.SettingsChange, fields members) error {
+func (e *exchange) applyMetadataPatch(change client.SettingsChange, fields members) error {
 	history, err := e.store.GetHistory(e.request.Context(), e.path)
 	if err != nil {
 		return classifyError(err, false)
 	}
-	current := history.Settings
-	if change.ExpectedRevision != nil && *change.ExpectedRevision == current.Revision && change.MaxVersions != nil {
-		// No other change explains the previous conflict.
-		return newDeniedError("lowering max_versions needs the right to delete")
-	}
 	if text, hasField := fields["custom_metadata"]; hasField {
-		if change.CustomMetadata, err = applyCustomMetadata(current.CustomMetadata.GetEntries(), text); err != nil {
+		change.CustomMetadata, err = applyCustomMetadata(history.Settings.CustomMetadata.GetEntries(), text)
+		if err != nil {
 			return err
 		}
 	}
-	change.ExpectedRevision = &current.Revision
-	return e.store.UpdateSettings(e.request.Context(), e.path, *change)
+	change.RequiredRevision = &history.Revision
+	return e.store.UpdateSettings(e.request.Context(), e.path, change)
 }
 
 func (e *exchange) serveConfiguration() error {

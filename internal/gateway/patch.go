@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,6 +84,22 @@ func (p *patchQueues) runAttempts(ctx context.Context, path string, attempt func
 	return errPatchTimeout
 }
 
+// repeatPatch runs attempt until no other change of the path comes between its read and its write.
+//
+// Invariant: each attempt requires the revision that it has read, which covers all that it has decided by.
+func (e *exchange) repeatPatch(attempt func() error) (err error) {
+	ctx, cancel := context.WithTimeout(e.request.Context(), patchTimeout)
+	defer cancel()
+	timeoutErr := e.patches.runAttempts(ctx, e.path, func() bool {
+		if err = e.confirmToken(e.request.Context()); err == nil {
+			err = attempt()
+		}
+		conflict, isConflict := errors.AsType[*client.ConflictError](err)
+		return !isConflict || !conflict.IsRevisionMismatch
+	})
+	return cmp.Or(timeoutErr, err)
+}
+
 func (e *exchange) servePatch() error {
 	patch, err := e.readWriteRequest()
 	if err != nil {
@@ -93,18 +110,12 @@ func (e *exchange) servePatch() error {
 		return newInvalidError("%v", err)
 	}
 	defer clear(patch.data)
-	ctx, cancel := context.WithTimeout(e.request.Context(), patchTimeout)
-	defer cancel()
 	var state versionState
-	timeoutErr := e.patches.runAttempts(ctx, e.path, func() bool {
+	err = e.repeatPatch(func() (err error) {
 		state, err = e.applyPatch(patch)
-		// A conflict with the expected version is a deletion, which the next read reports.
-		conflict, isConflict := errors.AsType[*client.ConflictError](err)
-		return !isConflict || patch.hasExpectedVersion && conflict.CurrentVersion != patch.expectedVersion
+		return err
 	})
 	switch {
-	case timeoutErr != nil:
-		return timeoutErr
 	case err != nil:
 		return err
 	case state.isDeleted:
@@ -142,6 +153,6 @@ func (e *exchange) applyPatch(patch writeRequest) (versionState, error) {
 		return state, err
 	}
 	defer clear(patched)
-	state.Metadata, err = e.store.Replace(e.request.Context(), e.path, patched, state.Version)
+	state.Metadata, err = e.store.PutIf(e.request.Context(), e.path, patched, client.RequireRevision(secret.Revision))
 	return state, err
 }

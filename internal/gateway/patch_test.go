@@ -31,10 +31,10 @@ func (s distantStore) GetForUpdate(ctx context.Context, path string) (client.Sec
 	return s.Store.GetForUpdate(ctx, path)
 }
 
-func (s distantStore) Replace(ctx context.Context, path string, value []byte, version uint64) (client.Metadata, error) {
+func (s distantStore) PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error) {
 	time.Sleep(s.roundTripTime * 3 / 2)
 	defer time.Sleep(s.roundTripTime / 2)
-	return s.Store.Replace(ctx, path, value, version)
+	return s.Store.PutIf(ctx, path, value, condition)
 }
 
 // TestPatchesThroughSeveralGatewaysAllSucceed keeps the nearest gateway busy for longer than patchTimeout.
@@ -64,4 +64,38 @@ func TestPatchesThroughSeveralGatewaysAllSucceed(t *testing.T) {
 		require.EqualValues(t, patchCount.Load(), strings.Count(body, `"set"`))
 		require.Empty(t, handler.patches.queues)
 	})
+}
+
+// interferingStore runs interfere after the first read of a patch.
+type interferingStore struct {
+	*clienttest.MemoryStore
+	interfere func()
+}
+
+func (s interferingStore) GetForUpdate(ctx context.Context, path string) (client.Secret, bool, error) {
+	defer s.interfere()
+	return s.MemoryStore.GetForUpdate(ctx, path)
+}
+
+func (s interferingStore) GetHistory(ctx context.Context, path string) (client.History, error) {
+	defer s.interfere()
+	return s.MemoryStore.GetHistory(ctx, path)
+}
+
+func TestPatchFollowsAConcurrentChangeThatKeepsTheVersion(t *testing.T) {
+	const labels = `{"custom_metadata":{"owner":"billing"}}`
+	purge, requireCAS := step{"DELETE", metadataRoute, "", 204, ""}, step{"POST", metadataRoute, `{"cas_required":true}`, 204, ""}
+	for _, testCase := range []struct{ concurrent, patch, check step }{
+		{purge, step{"PATCH", metadataRoute, labels, 404, ""}, step{"GET", metadataRoute, "", 404, ""}},
+		{requireCAS, step{"PATCH", metadataRoute, labels, 204, ""}, step{"GET", metadataRoute, "", 200, `"owner":"billing"`}},
+		{requireCAS, step{"PATCH", dataRoute, testBody, 400, "required"}, step{"GET", dataRoute, "", 200, `"version":1`}},
+		{requireCAS, step{"PATCH", dataRoute, `{"data":{},"options":{"cas":1}}`, 200, ""}, step{"GET", dataRoute, "", 200, `"version":2`}},
+	} {
+		store := new(clienttest.MemoryStore)
+		other := NewHandler(store, testTokens, &gatewaytest.Log{}, 1)
+		runSteps(t, other, []step{{"PUT", dataRoute, testBody, 200, ""}})
+		interfere := sync.OnceFunc(func() { runSteps(t, other, []step{testCase.concurrent}) })
+		handler := NewHandler(interferingStore{store, interfere}, testTokens, &gatewaytest.Log{}, 1)
+		runSteps(t, handler, []step{testCase.patch, testCase.check})
+	}
 }

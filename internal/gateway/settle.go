@@ -53,10 +53,6 @@ func (s settlingStore) PutIf(ctx context.Context, path string, value []byte, con
 	return s.runWrite(func() (client.Metadata, error) { return s.Client.PutIf(ctx, path, value, condition) })
 }
 
-func (s settlingStore) Replace(ctx context.Context, path string, value []byte, expectedVersion uint64) (client.Metadata, error) {
-	return s.runWrite(func() (client.Metadata, error) { return s.Client.Replace(ctx, path, value, expectedVersion) })
-}
-
 func (s settlingStore) ApplyAction(
 	ctx context.Context, path string, action client.Action, expectedVersion uint64,
 ) (uint64, error) {

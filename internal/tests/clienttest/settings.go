@@ -3,6 +3,7 @@ package clienttest
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/wayward-custody/sharevault/client"
@@ -65,7 +66,7 @@ func (s *MemoryStore) UpdateSettings(_ context.Context, path string, change clie
 		case change.ExpectedRevision != nil && (isRefused || *change.ExpectedRevision != old.Revision):
 			return client.ErrConflict
 		case isRefused:
-			return client.ErrPermissionDenied
+			return fmt.Errorf("%w: lowering max_versions needs the right to delete", client.ErrPermissionDenied)
 		}
 		r.settings = changed
 		r.advanceRevision()
