@@ -7,7 +7,9 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -100,6 +102,14 @@ func TestTokenIsCheckedWhenItsRequestTakesEffect(t *testing.T) {
 			require.EqualValues(t, 1, secret.Version)
 		}
 	}
+}
+
+func TestSlowUploadWithAValidTokenSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		response, delayBody := httptest.NewRecorder(), sync.OnceFunc(func() { time.Sleep(readTimeout - time.Second) })
+		newTestHandler().ServeHTTP(response, createHookedRequest("PUT", dataRoute, testBody, testToken, delayBody))
+		require.Equal(t, http.StatusOK, response.Code)
+	})
 }
 
 func TestTokenThatExpiresDuringItsRequestReadsNothing(t *testing.T) {

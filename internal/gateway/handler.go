@@ -75,8 +75,8 @@ type Handler struct {
 }
 
 // NewHandler returns a handler that authorizes each request with tokens and
-// records it in log. It refuses at once while maxInFlightCount secret operations
-// are running.
+// records it in log. It refuses at once while maxInFlightCount secret operations of
+// one token name or role are in flight, or an eighth more of all are running.
 func NewHandler(store Store, tokens TokenVerifier, log AccessLog, maxInFlightCount int) *Handler {
 	return &Handler{
 		store: store, tokens: tokens, log: log,
@@ -158,7 +158,9 @@ func (e *exchange) runOperation(selected operation) error {
 	return e.runWithSlot(e.operationSlots, func() error { return e.startOperation(selected) })
 }
 
+// startOperation runs once the body has arrived.
 func (e *exchange) startOperation(selected operation) error {
+	receivedAt := time.Now()
 	if err := e.checkInput(selected.hasBody, selected.parameterNames...); err != nil {
 		return err
 	}
@@ -174,7 +176,7 @@ func (e *exchange) startOperation(selected operation) error {
 			return err
 		}
 		// The caller may have repeated the request elsewhere, and written the path again.
-		if e.request.Context().Err() != nil || time.Since(e.arrivedAt) > client.DefaultTimeout {
+		if e.request.Context().Err() != nil || time.Since(receivedAt) > client.DefaultTimeout {
 			return errStartTimeout
 		}
 		// A refused change can also reveal the state of its path.

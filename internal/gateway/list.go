@@ -11,7 +11,7 @@ import (
 const (
 	// maxKeyCount bounds the keys of one response.
 	maxKeyCount = 100_000
-	// maxListingCount bounds the concurrent listings, and so their memory.
+	// maxListingCount bounds the concurrent listings of an account, and so their memory.
 	maxListingCount = 16
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/gateway/usage"
 )
 
-// reservedSlotDivisor gives the part of a [slotPool] that one account cannot take.
+// reservedSlotDivisor gives the work slots beyond the limit of one account, which it thus cannot take.
 const reservedSlotDivisor = 8
 
 // slotPool bounds concurrent requests. It is safe for concurrent use.
@@ -16,23 +16,25 @@ const reservedSlotDivisor = 8
 // end of its response, but holds a work slot, which all accounts share, only while it does not wait for its caller.
 // The unit is the account, because a role's credential yields any number of tokens.
 type slotPool struct {
-	maxWorkCount int64
-	workCount    atomic.Int64
+	maxAccountCount, maxWorkCount int64
+	workCount                     atomic.Int64
 
 	mutex           sync.Mutex
 	countsByAccount map[usage.Account]int64
 }
 
-func newSlotPool(maxWorkCount int) *slotPool {
-	return &slotPool{maxWorkCount: int64(maxWorkCount), countsByAccount: map[usage.Account]int64{}}
+func newSlotPool(maxAccountCount int) *slotPool {
+	return &slotPool{
+		maxAccountCount: int64(maxAccountCount), maxWorkCount: int64(maxAccountCount + maxAccountCount/reservedSlotDivisor),
+		countsByAccount: map[usage.Account]int64{},
+	}
 }
 
 // admitAccount also refuses while no work slot is free, which saves the reading of a body.
 func (p *slotPool) admitAccount(account usage.Account) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	maxAccountCount := p.maxWorkCount - p.maxWorkCount/reservedSlotDivisor
-	if p.countsByAccount[account] >= maxAccountCount || p.workCount.Load() >= p.maxWorkCount {
+	if p.countsByAccount[account] >= p.maxAccountCount || p.workCount.Load() >= p.maxWorkCount {
 		return false
 	}
 	p.countsByAccount[account]++
