@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
+	"github.com/wayward-custody/sharevault/internal/admin/provision"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
@@ -29,13 +33,21 @@ func newCertificateRevokeCommand() *cobra.Command {
 				return err
 			}
 			return flags.runAsOperator(func(operator *keyadmin.Operator) error {
-				delivery, err := operator.RevokeKeys(command.Context(), subjects...)
+				var delivery keyadmin.Delivery
+				if len(publicKeys) == 0 {
+					delivery, err = operator.RevokeKeys(command.Context(), subjects...)
+				} else {
+					delivery, err = operator.RevokePublicKeys(command.Context(), loadIssuedCertificates(flags.directory), subjects...)
+				}
 				if delivery.NodeCount == 0 {
 					return err
 				}
 				text := fmt.Sprintf("%d of %d nodes confirmed the revocation\n", delivery.NodeCount-len(delivery.UnconfirmedNodes), delivery.NodeCount)
 				if len(delivery.UnconfirmedNodes) > 0 {
 					text += "unconfirmed: " + strings.Join(delivery.UnconfirmedNodes, " ") + "\n"
+					if len(publicKeys) > 0 {
+						text += "a key of one of those nodes stays valid until that node is replaced\n"
+					}
 				}
 				return errors.Join(err, printReport(command.OutOrStdout(), flags.isJSON, delivery, text))
 			})
@@ -44,6 +56,21 @@ func newCertificateRevokeCommand() *cobra.Command {
 	flags.addFlags(command)
 	command.Flags().StringArrayVar(&publicKeys, "public-key", nil, "public key that \"certificate issue\" printed; repeatable")
 	return command
+}
+
+// loadIssuedCertificates returns the certificates in the cluster directory, which need not exist on this host.
+func loadIssuedCertificates(directory string) (certificates []*x509.Certificate) {
+	keyDirectory := filepath.Join(directory, provision.KeyDirectory)
+	entries, _ := os.ReadDir(keyDirectory) // After an error, entries holds those that were read.
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".pem" {
+			continue
+		}
+		if certificate, err := identity.LoadCertificate(filepath.Join(keyDirectory, entry.Name())); err == nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	return certificates
 }
 
 func parseRevocationSubjects(files, publicKeys []string) (subjects []revocation.PublicKey, err error) {

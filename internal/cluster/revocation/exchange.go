@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -65,7 +66,7 @@ func (m *Reply) Code(c *codec.Codec) {
 // ConfirmCertificate adds certificate, in DER form, and returns nil if the list then
 // revokes the incarnation before it.
 func (l *List) ConfirmCertificate(encoded []byte) error {
-	_ = l.AddCertificates(encoded) // The evidence takes effect even if saving fails.
+	_ = l.addFromSource(sourceCaller, encoded) // The evidence takes effect even if saving fails.
 	certificate, err := x509.ParseCertificate(encoded)
 	if err != nil {
 		return err
@@ -80,7 +81,7 @@ func (l *List) ConfirmCertificate(encoded []byte) error {
 // HandleRequest returns the evidence that the requester lacks.
 func (l *List) HandleRequest(request *Request) *Reply {
 	if request.Certificate != nil {
-		_ = l.AddCertificates(request.Certificate) // The next pull retries the save and reports its error.
+		_ = l.addFromSource(sourceCaller, request.Certificate) // The next pull retries the save and reports its error.
 	}
 	floors := make(map[placement.NodeID]placement.Incarnation, len(request.Floors))
 	for _, floor := range request.Floors {
@@ -109,7 +110,11 @@ func (l *List) PullFromNode(ctx context.Context, pool *transport.Pool, node plac
 	if err := rpc.CallNode(ctx, pool, node, priority, request, &reply); err != nil {
 		return err
 	}
-	return l.AddCertificates(reply.Certificates...)
+	err := l.AddCertificates(reply.Certificates...)
+	if !slices.ContainsFunc(reply.Certificates, l.needsWitnesses) {
+		return err
+	}
+	return l.addFromSource(sourceConfirmed, fetchWitnessedEvidence(ctx, pool, node.Group, priority, request)...)
 }
 
 // DeliverCertificate gives node the evidence in certificate, and returns nil only if

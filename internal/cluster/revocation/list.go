@@ -3,7 +3,8 @@
 //
 // The evidence that an incarnation is revoked is the certificate of a higher
 // incarnation of the same node. Only the authority, or a provisioner together with a collector, can sign one,
-// so evidence is accepted from any peer, and no peer can revoke a node that was not replaced.
+// so evidence is accepted from any peer, and no peer can revoke a node that was not replaced. The exception is a
+// join whose provisioner or collector is revoked; see [List.IsUnconfirmedJoin].
 //
 // The key of any other peer is revoked by an operator's signed
 // [Order], which servers keep in a [Denylist].
@@ -32,6 +33,10 @@ type Options struct {
 	// OnRevocation receives each new replacement and its certificate. It must not
 	// block or call the list.
 	OnRevocation func(replacement identity.Peer, certificate *x509.Certificate)
+	// Denylist, if set, makes the list accept no new join by a revoked key.
+	Denylist *Denylist
+	// IsCatchingUp, if set, reports whether Denylist may lack a confirmed revocation. It must not block.
+	IsCatchingUp func() bool
 }
 
 type entry struct {
@@ -93,7 +98,7 @@ func (l *List) loadFileLocked() error {
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		certificates = append(certificates, block.Bytes)
 	}
-	l.addCertificatesLocked(certificates)
+	l.addCertificatesLocked(certificates, sourceConfirmed)
 	return nil
 }
 
@@ -101,9 +106,13 @@ func (l *List) loadFileLocked() error {
 // replacement, and saves the list. They take effect even if saving fails, and
 // the next call retries it.
 func (l *List) AddCertificates(certificates ...[]byte) error {
+	return l.addFromSource(sourceDialed, certificates...)
+}
+
+func (l *List) addFromSource(from source, certificates ...[]byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isUnsaved = l.addCertificatesLocked(certificates) || l.isUnsaved; !l.isUnsaved {
+	if l.isUnsaved = l.addCertificatesLocked(certificates, from) || l.isUnsaved; !l.isUnsaved {
 		return nil
 	}
 	// Another process may have added evidence to the file.
@@ -136,7 +145,7 @@ func (l *List) markStaleEntriesLocked() {
 	l.checkedAuthorities = authorities
 }
 
-func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
+func (l *List) addCertificatesLocked(certificates [][]byte, from source) (isChanged bool) {
 	l.markStaleEntriesLocked()
 	entries := *l.entries.Load()
 	added := map[identity.Peer]*x509.Certificate{}
@@ -148,7 +157,7 @@ func (l *List) addCertificatesLocked(certificates [][]byte) (isChanged bool) {
 		certificate = identity.GetOriginalCertificate(certificate)
 		// A peer that is not a node has incarnation 0.
 		peer, err := identity.ParsePeer(certificate)
-		if err != nil || !entries[peer.Node].isSupersededBy(peer.Incarnation) {
+		if err != nil || !entries[peer.Node].isSupersededBy(peer.Incarnation) || !l.isCredible(certificate, from) {
 			continue
 		}
 		if _, err := identity.VerifyIssuer(l.options.Credentials.GetAuthorities(), certificate); err != nil {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -24,6 +25,16 @@ func (p *Pool) GetIncarnation(node placement.NodeID) placement.Incarnation {
 		return placement.Incarnation(peer.highestIncarnation.Load())
 	}
 	return 0
+}
+
+// ListNodeCertificates returns the certificate of the latest connection to each node.
+func (p *Pool) ListNodeCertificates() (certificates []*x509.Certificate) {
+	for peer := range p.iteratePeers() {
+		if certificate := peer.certificate.Load(); certificate != nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	return certificates
 }
 
 // ListConnectedNodes returns the reachable nodes that have a connection for

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ type peer struct {
 	node                   placement.NodeID
 	foreground, background link
 	highestIncarnation     atomic.Uint32
+	// certificate is that of the latest connection, or nil.
+	certificate atomic.Pointer[x509.Certificate]
 	// traffic is nil unless [PoolOptions.CountsTraffic] is set.
 	traffic *trafficCounters
 	observe func(MessageEvent)
@@ -205,6 +208,7 @@ func (l *link) openConnection() (*secureConn, error) {
 		return nil, err
 	}
 	conn.socket.gate = gate
+	l.peer.certificate.Store(conn.certificate)
 	if onReplacement := l.pool.options.OnReplacement; onReplacement != nil && conn.peer.Incarnation > 1 {
 		onReplacement(conn.certificate)
 	}

@@ -199,6 +199,21 @@ func ListJoins(certificate *x509.Certificate) []Join {
 	return proof.join.history
 }
 
+// ListJoinSigners returns the certificates of the provisioner and the collector that have enrolled the node of
+// certificate, or none if an authority has signed its original. It verifies nothing.
+func ListJoinSigners(certificate *x509.Certificate) (signers []*x509.Certificate) {
+	proof, err := parseCountersignature(GetOriginalCertificate(certificate))
+	if err != nil || proof == nil || proof.join == nil {
+		return nil
+	}
+	for _, encoded := range [][]byte{proof.join.request.Order.provisioner, proof.collector} {
+		if signer, err := x509.ParseCertificate(encoded); err == nil {
+			signers = append(signers, signer)
+		}
+	}
+	return signers
+}
+
 // CertifyJoin returns, as a collector, the certificate for request. previous is the certificate of the node's
 // previous incarnation, or nil.
 func (s *Snapshot) CertifyJoin(request *JoinRequest, previous *x509.Certificate) (*x509.Certificate, error) {

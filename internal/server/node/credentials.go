@@ -32,11 +32,16 @@ var ErrReplaced = errors.New("node is replaced")
 
 // openRevocationLists must precede the creation of the pool, which reports to them.
 func (n *node) openRevocationLists(credentials *identity.Credentials, dataDirectory string) (err error) {
+	n.denylist, err = revocation.OpenDenylist(credentials, filepath.Join(dataDirectory, revocation.DenylistFileName))
 	n.revocations = revocation.NewList(revocation.Options{
 		Credentials: credentials, File: filepath.Join(dataDirectory, revocationFileName), OnRevocation: n.applyRevocation,
+		Denylist: n.denylist, IsCatchingUp: func() bool { return !n.replica.IsReady() },
 	})
-	n.denylist, err = revocation.OpenDenylist(credentials, filepath.Join(dataDirectory, revocation.DenylistFileName))
 	return err
+}
+
+func (n *node) isCallerRevoked(peer identity.Peer, certificate *x509.Certificate) bool {
+	return n.denylist.IsCertificateRevoked(peer, certificate) || n.revocations.IsUnconfirmedJoin(peer, certificate)
 }
 
 // startCredentialTasks applies the saved revocations, and keeps pulling new ones.
