@@ -71,6 +71,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Gateway tokens, access log and erasure](tokens.md)
 - [Tokens and the writer key without a key range](signed-set.md)
 - [Logins, limits and the access query](logins.md)
+- [What a gateway decides by](token-decisions.md)
 - [A revoked map file, and an ended declaration of the writer key](revoked-map-and-ended-declaration.md)
 - [Joins and self-renewal](joins.md)
 - [Renewal of HTTPS certificates](https-renewal.md)

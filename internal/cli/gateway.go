@@ -67,7 +67,7 @@ func newGatewayCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "gateway configuration file")
-	command.Flags().IntVar(&maxInFlightCount, "max-in-flight", gateway.DefaultMaxInFlightCount, "concurrent operations above which requests get HTTP 503")
+	command.Flags().IntVar(&maxInFlightCount, "max-in-flight", gateway.DefaultMaxInFlightCount, "concurrent operations of one token name or role above which its requests get HTTP 503")
 	command.Flags().DurationVar(&drainTime, "drain-time", 0, "after SIGTERM, keep serving this long with failing health and readiness checks")
 	tasks.addFlags(command)
 	logging.addFlags(command)

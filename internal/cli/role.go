@@ -85,7 +85,7 @@ func (f *roleFlags) addFlags(command *cobra.Command) {
 	flags.Uint32Var(&f.totalRateLimit, "total-rate-limit", 0,
 		"requests per second that each gateway admits for all logins and tokens of the role (default: no limit)")
 	flags.StringArrayVar(&role.Subjects, "subject", nil,
-		`jwt: accepted "sub"; cert: accepted common, DNS, email or URI name; "*" is a wildcard; repeatable`)
+		`jwt: accepted "sub"; cert: accepted common or DNS name, email address (with "@") or URI (with ":"); "*" is a wildcard; repeatable`)
 	flags.StringVar(&f.authorityFile, "authority-file", "",
 		"cert: PEM authorities of the clients; jwt: those of --jwks-url (default: the gateway host's)")
 	flags.StringVar(&role.Issuer, "issuer", "", `jwt: required "iss"`)
