@@ -56,7 +56,8 @@ type ObserverOptions struct {
 }
 
 // Observer records when each member of a group retired a machine or a disk. Each time that it reports
-// is an upper bound, also after it has lost its record. It is safe for concurrent use.
+// is an upper bound, also after it has lost its record, so no later reading of its clock lowers one.
+// It is safe for concurrent use.
 type Observer struct {
 	ObserverOptions
 	// saved, savedHistory and askedEpochs belong to [Observer.Run].
@@ -144,7 +145,6 @@ func (o *Observer) recordEpoch(view *repair.View, diskTimes refresh.GroupDiskTim
 			// The disk has no predecessor, although it is newer than the writes that move to it.
 			state.RetiredAt = neverRetired
 		}
-		state.RetiredAt = min(state.RetiredAt, convertTime(now))
 	}
 	o.recordRetirements()
 	return o.members

@@ -124,6 +124,15 @@ func TestObserver(t *testing.T) {
 			skipTime(MaxRetirementAge - time.Hour)
 			require.WithinDuration(g.t, secondReplacedAt, getExpiredTime(), observationInterval)
 		},
+		"a clock that steps back lowers no time": func(g *observedGroup) {
+			g.stopObserver()
+			retiredAt := time.Now().Add(time.Hour)
+			saved := savedGroupState{observedMember: {Incarnation: 2, DiskCreatedAt: firstDisk + 1, RetiredAt: convertTime(retiredAt)}}
+			g.records[observationsID] = codec.Encode(&saved)
+			g.restartObserver()
+			g.installEpoch(2, firstDisk+1, time.Second)
+			g.verifyState(retiredAt, false)
+		},
 		"an absence counts from its start, and only until the return": func(g *observedGroup) {
 			leftAt := g.installEpoch(0, 0, deathDelay-time.Second)
 			g.verifyState(firstDiskTime, false)

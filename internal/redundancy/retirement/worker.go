@@ -15,6 +15,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
 )
 
@@ -38,6 +39,9 @@ const (
 	maxConfirmerCount = placement.SpareCount + 2
 	logInterval       = time.Minute
 )
+
+// maxAwaitedSkew bounds the time for which a worker ignores a retirement that is ahead of its clock.
+const maxAwaitedSkew = 10 * time.Minute
 
 // Cluster is a worker's access to the nodes.
 type Cluster struct {
@@ -67,15 +71,32 @@ func newRoundState(surveyed, previous Table) *roundState {
 			state.unavailableGroups = append(state.unavailableGroups, placement.GroupID(group))
 		}
 		for index := range surveyed[group] {
-			// A refresh by this worker would leave such a holder counted, and be repeated endlessly.
 			if member := &surveyed[group][index]; member.RetiredAt > now {
-				member.RetiredAt = member.ExpiredAt
+				member.redateRetirement(&previous.GetGroup(placement.GroupID(group))[index], now)
 			}
 		}
 	}
 	state.table = surveyed.inheritGroups(previous)
 	state.tableDigest = state.table.computeDigest()
 	return state
+}
+
+// redateRetirement takes a time of the future. Each refresh would leave that holder counted, and be repeated
+// endlessly. The holder counts once a near time has come, and otherwise from the worker's first sight of its
+// retirement, which is an upper bound too.
+func (m *MemberState) redateRetirement(previous *MemberState, now register.Timestamp) {
+	if m.RetiredAt-now <= register.Timestamp(maxAwaitedSkew.Microseconds()) {
+		m.RetiredAt = m.ExpiredAt
+		return
+	}
+	m.RetiredAt = now
+	if previous.RetiredAt != 0 && m.Incarnation == previous.Incarnation && m.DiskCreatedAt == previous.DiskCreatedAt &&
+		m.IsDead == previous.IsDead {
+		m.RetiredAt = previous.RetiredAt
+	}
+	if m.RetiredAt < getExpiryLimit() {
+		m.ExpiredAt = m.RetiredAt
+	}
 }
 
 // worker is the state of one [RefreshDueWrites].

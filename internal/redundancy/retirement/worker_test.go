@@ -372,6 +372,19 @@ func TestRetirementsAheadOfTheWorkersClockCauseOneRefresh(t *testing.T) {
 	})
 }
 
+func TestRetirementsFarAheadOfTheWorkersClockCountAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, 4, 50)
+		time.Sleep(time.Second)
+		for _, node := range retiredNodes {
+			c.states[node.Group][node.Member].RetiredAt = convertTime(time.Now().Add(MaxRetirementAge))
+		}
+		c.startWorker(workerSettings{})
+		time.Sleep(time.Minute)
+		require.ElementsMatch(t, c.listPaths(retiredNodes, DueHolderCount), c.takeRefreshedPaths())
+	})
+}
+
 func TestSurvivorsListTheKeysOfDeadMembers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, 4, 300)
