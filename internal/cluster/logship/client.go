@@ -140,6 +140,8 @@ func (c *client) callCollector(ctx context.Context, method, path string, body []
 		return json.Unmarshal(content, reply)
 	case response.StatusCode == http.StatusConflict:
 		return fmt.Errorf("%w: %s", msglog.ErrCorrupt, bytes.TrimSpace(content))
+	case response.StatusCode == http.StatusUnprocessableEntity:
+		return ErrForeignSegment
 	default:
 		return fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(content))
 	}

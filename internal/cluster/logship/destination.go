@@ -23,7 +23,7 @@ const requestSize = 1 << 20
 // progress is what one collector has confirmed of one segment.
 type progress struct {
 	size int64
-	// isForeign marks a segment that another holder wrote, or whose header is damaged.
+	// isForeign marks a segment that another holder or cluster wrote, or whose header is damaged.
 	isForeign  bool
 	isComplete bool
 	// directoryID names the collector's data directory for which size and isComplete hold.
@@ -159,6 +159,11 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 	}
 	if err == nil {
 		err = d.sendFrames(ctx, segment, diskio.NewCheckedReader(file.File), information.Size(), isFinished, state)
+	}
+	if state.isForeign = errors.Is(err, ErrForeignSegment); state.isForeign {
+		d.isDeferring = false
+		d.shipper.Logger.Warn("skipped a segment; it stays for its own cluster", "file", segment.File, "error", err)
+		return nil
 	}
 	// The writer repairs its open segment after a failed write, and nothing repairs a finished one.
 	isDamaged := msglog.IsDamage(err)

@@ -3,6 +3,7 @@
 package logship
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -36,6 +37,10 @@ const (
 	// ReportPath returns the result for a collector's partition to another collector.
 	ReportPath = "/v1/report"
 )
+
+// ErrForeignSegment reports a segment whose writer no authority of the collector has certified, as that of another
+// cluster. The collector answers it with the status 422.
+var ErrForeignSegment = errors.New("the segment is not under an authority of the collector")
 
 // StatementExtension ends the name of a statement file.
 const StatementExtension = ".statement"

@@ -18,14 +18,14 @@ const roundInterval = 5 * time.Second
 
 // runAudits runs rounds until ctx ends. A failed round stops no reception.
 func (s *server) runAudits(
-	ctx context.Context, state *audit.Continuous, clusterMap *placement.LiveMap, authorityFile string,
+	ctx context.Context, state *audit.Continuous, clusterMap *placement.LiveMap,
 ) {
 	var loggedFailure string
 	startedAt := time.Now()
 	for pause := roundInterval; timing.SleepFor(ctx, pause) == nil; {
 		s.auditedMap.Store(clusterMap.Get())
 		s.reads.removeOldestFiles()
-		report, err := s.runRound(ctx, state, authorityFile)
+		report, err := s.runRound(ctx, state)
 		if ctx.Err() != nil {
 			return
 		}
@@ -60,11 +60,11 @@ func (s *server) runAudits(
 	}
 }
 
-func (s *server) runRound(ctx context.Context, state *audit.Continuous, authorityFile string) (*audit.Report, error) {
+func (s *server) runRound(ctx context.Context, state *audit.Continuous) (*audit.Report, error) {
 	if err := s.storage.space.checkAuditSpace(s.storage.directory); err != nil {
 		return nil, err
 	}
-	authorities, err := identity.LoadAuthoritiesWithRetired(authorityFile)
+	authorities, err := identity.LoadAuthoritiesWithRetired(s.authorityFile)
 	if err != nil {
 		return nil, err
 	}

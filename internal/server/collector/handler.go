@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"bytes"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -79,6 +80,8 @@ func getStatusCode(err error) int {
 		return http.StatusBadRequest
 	case errors.Is(err, msglog.ErrCorrupt) && !errors.Is(err, msglog.ErrUnknownFormat):
 		return http.StatusConflict
+	case errors.Is(err, logship.ErrForeignSegment):
+		return http.StatusUnprocessableEntity
 	default:
 		return http.StatusServiceUnavailable
 	}
@@ -101,6 +104,11 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 	if sender.IsForeignNode(audited) {
 		return nil, fmt.Errorf("%w: another group has the index of %v in the map", errForbidden, sender)
 	}
+	if offset == 0 {
+		if err := s.checkIssuer(body); err != nil {
+			return nil, err
+		}
+	}
 	file := s.storage.getCopyFile(sender, segment)
 	senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64)
 	isCompleting := sizeErr == nil && query.Has(logship.FinishedParameter) &&
@@ -116,6 +124,28 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 		s.storage.uploads.recordRequest(file, 0 < size && size < senderSize)
 	}
 	return s.createReply(size), err
+}
+
+// checkIssuer takes the first frames of a segment, and leaves all other checks of them to the storage.
+//
+// Invariant: each stored segment is under an authority that the audit trusts. The name of its writer does not
+// suffice, because another cluster can have a client of that name.
+func (s *server) checkIssuer(frames []byte) error {
+	first, _ := msglog.ReadFrames(nil, 0, bytes.NewReader(frames), 1)
+	if first.Header == nil {
+		return nil
+	}
+	if _, err := identity.VerifyIssuer(s.credentials.GetAuthorities(), first.Header.Certificate); err == nil {
+		return nil
+	}
+	authorities, err := identity.LoadAuthoritiesWithRetired(s.authorityFile)
+	if err != nil {
+		return err
+	}
+	if _, err := identity.VerifyIssuer(authorities, first.Header.Certificate); err != nil {
+		return fmt.Errorf("%w: %w", logship.ErrForeignSegment, err)
+	}
+	return nil
 }
 
 func (s *server) createReply(size int64) logship.AppendReply {

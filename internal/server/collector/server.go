@@ -52,6 +52,8 @@ type server struct {
 	enrollment  *enrollment.Service
 	logger      *slog.Logger
 	directoryID string
+	// authorityFile and its retired authorities certify the writers of the logs.
+	authorityFile string
 	// collectorCount is [logship.AppendReply.CollectorCount].
 	collectorCount int
 	// auditedMap is the map of the running round of the audit, which reads logs as they arrive.
@@ -82,7 +84,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	s := &server{
 		credentials: pool.GetCredentials(), logger: logger, collectorCount: len(settings.Client.CollectorAddresses),
 		storage: &storage{directory: logDirectory, senders: map[string]*senderLog{}, pacer: new(backlogPacer)},
-		reads:   newReadKeeper(settings, logger),
+		reads:   newReadKeeper(settings, logger), authorityFile: settings.Client.TLS.AuthorityFile,
 	}
 	if peer := s.credentials.GetPeer(); peer.Role != identity.RoleCollector {
 		return fmt.Errorf("the certificate names %v, expected the role %v", peer, identity.RoleCollector)
@@ -128,7 +130,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	}
 	logger.Info("collector started", "address", listener.Addr().String())
 	stopAudits := startAudits(ctx, func(ctx context.Context) error {
-		s.runAudits(ctx, state, clusterMap, settings.Client.TLS.AuthorityFile)
+		s.runAudits(ctx, state, clusterMap)
 		return state.Close()
 	})
 	err = s.serveRequests(ctx, listener)

@@ -170,3 +170,21 @@ func TestLogWaitsForTheCollectorsMap(t *testing.T) {
 	f.collectors[0].auditedMap.Store(f.clusterMap)
 	f.waitForItems(f.collectors[0], 3)
 }
+
+func TestSegmentOfAnotherClusterStaysWithItsSender(t *testing.T) {
+	f, directory := newFixture(t, 1), t.TempDir()
+	foreignName, _ := newFixture(t, 0).createSegment(testClient, directory)
+	former := newFixture(t, 0)
+	former.createSegment(testClient, directory)
+	f.createSegment(testClient, directory)
+	authorityFile := filepath.Join(t.TempDir(), "ca.pem")
+	require.NoError(t, f.authority.Save(authorityFile, filepath.Join(t.TempDir(), "key")))
+	require.NoError(t, former.authority.Save(authorityFile+identity.RetiredSuffix, filepath.Join(t.TempDir(), "key")))
+	f.collectors[0].server.authorityFile = authorityFile
+
+	require.NoError(t, f.flushDirectory(testClient, directory))
+	require.Len(t, f.listSegments(f.collectors[0].directory), 3, "two of the present authority, with that of the flush, and one of the retired")
+	remaining := f.listSegments(directory)
+	require.Len(t, remaining, 1)
+	require.Equal(t, foreignName, remaining[0].GetName())
+}

@@ -108,7 +108,7 @@ func TestStateThatTakesTheReserveStopsThePruningThatWouldFreeIt(t *testing.T) {
 	defer func() { require.NoError(t, state.Close()) }()
 
 	c.storage.space.getSpace = func(string) (int64, int64, error) { return 0, 24 << 30, nil }
-	_, err = c.runRound(t.Context(), state, "")
+	_, err = c.runRound(t.Context(), state)
 	logBytes := measureSegments(c.directory)
 	knownbugtest.ExpectSymptom(t, "slow-collector-fills-its-disk",
 		err != nil && strings.Contains(err.Error(), "free some space or enlarge it") && logBytes > 0,
