@@ -118,6 +118,8 @@ type history struct {
 	AnnouncedLives map[party][]announcedLife
 	// UsedGroups is described at [auditor.isUnusedGroup].
 	UsedGroups map[placement.GroupID]bool
+	// HasUnidentifiedChain is true if this run has found a chain without a valid header.
+	HasUnidentifiedChain bool
 }
 
 // Run audits the logs. An error means that it could not; a failed claim is in the

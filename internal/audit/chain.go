@@ -133,6 +133,7 @@ func (a *auditor) listChains() error {
 		}
 		a.chains[id].segments = append(a.chains[id].segments, copies)
 	}
+	a.HasUnidentifiedChain = len(unidentified) > 0
 	for id, cause := range unidentified {
 		if errors.Is(cause, errUnknownGroup) && !a.isCollectorRound() {
 			return cause

@@ -94,3 +94,25 @@ func TestOutageIsAGapAndNoViolation(t *testing.T) {
 		checkReport(t, c.runSteps(stepDuration), proved)
 	})
 }
+
+func TestClientLogWithoutItsHeaderOrEndIsAGapInMatching(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		keptPercent int
+		expected    statuses
+	}{
+		"header": {1, statuses{ClaimMatching: StatusGap, ClaimLogIntegrity: StatusViolated}},
+		"end":    {66, statuses{ClaimMatching: StatusGap}},
+	} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			c.storeWrite()
+			c.advanceClock()
+			c.storeWrite()
+			c.closeLogs()
+			c.options.LogDirectories = []string{c.directory}
+			checkReport(t, c.runAudit(), proved)
+			c.editLastFile(testClient, func(content []byte) []byte { return content[:len(content)*test.keptPercent/100] })
+			checkReport(t, c.runAudit(), test.expected)
+		})
+	}
+}

@@ -105,7 +105,7 @@ func compareParties(a, b *party) int {
 }
 
 // evidence is a set of statements that the logs make about one transfer.
-type evidence uint8
+type evidence uint16
 
 const (
 	evidenceSent evidence = 1 << iota
@@ -121,6 +121,8 @@ const (
 	evidenceContinued
 	// evidenceFirstRead marks a send in the first batch of a write that no earlier round has read. It is never saved.
 	evidenceFirstRead
+	// evidenceWitnessed marks a send that only the log of a witness has.
+	evidenceWitnessed
 )
 
 func (e evidence) containsAll(other evidence) bool { return e&other == other }

@@ -107,6 +107,14 @@ func (a *auditor) mayBeInDeficientPart(sender party, receivedAt uint64) bool {
 	})
 }
 
+// mayBeInClientTail reports whether a send near receivedAt can be in a part of a client's log that has left no trace.
+// Its chains are not linked, and no peer holds their checkpoints.
+func (a *auditor) mayBeInClientTail(sender party, receivedAt uint64) bool {
+	return !sender.isNode() && (a.HasUnidentifiedChain || slices.ContainsFunc(a.lives[sender], func(life *chain) bool {
+		return life.Seal != msglog.SealClosed && life.StartedAt <= receivedAt+a.margin && life.EndedAt <= receivedAt+a.margin
+	}))
+}
+
 // addScanDeficiency is for the first phase. A round resolves lacking after that phase.
 func (a *auditor) addScanDeficiency(lacking deficiency) {
 	if a.round == nil {

@@ -96,6 +96,7 @@ func (a *auditor) addSummary(summary *extractSummary) error {
 	}
 	maps.Copy(a.UsedGroups, summary.History.UsedGroups)
 	a.Operators.addAll(&summary.History.Operators)
+	a.HasUnidentifiedChain = a.HasUnidentifiedChain || summary.History.HasUnidentifiedChain
 	a.report.addReport(&summary.Report)
 	return nil
 }

@@ -98,6 +98,9 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 	} else if material.IsRecovered {
 		t.evidence |= evidenceRecovered
 	}
+	if s.record.Kind == msglog.KindWitnessedSend {
+		t.evidence |= evidenceWitnessed
+	}
 	if s.round != nil && material.IsSent && !owner.isNode() {
 		if material.Sequence != 0 {
 			t.evidence |= evidenceContinued

@@ -202,6 +202,26 @@ func (e *evaluator) isRecoveredAfterDrop(t *transfer) bool {
 	return t.evidence.containsAll(evidenceRecovered) && e.round.Counts.DroppedWriteCount > 0 && !e.write.hasOrigin()
 }
 
+// mayAddHolder takes a new fact of a write that has no record. It returns false for a client's later batch that
+// precedes the end of the proof, if the receiver's log of that time is complete. A receipt would have been read
+// then, with or without the record of the earlier holders. One that comes later lacks its send.
+func (e *evaluator) mayAddHolder(t transfer) bool {
+	return !t.evidence.containsAll(evidenceContinued) || t.unixMicroseconds+e.margin > e.round.ProvedUntil ||
+		e.mayLackRecord(t.receiver, t.unixMicroseconds)
+}
+
+// mayLackRecord reports whether a part of the log of node near instant is lost, or has not arrived.
+func (e *evaluator) mayLackRecord(node party, instant uint64) (isLacking bool) {
+	subject, latest := node.getSubject(), instant+e.margin
+	e.updateReport(func(*Report) {
+		isLacking = slices.ContainsFunc(e.Gaps, func(lost gap) bool {
+			return lost.Subject == subject && lost.From <= latest && e.subtractMargin(instant) <= lost.Until
+		})
+	})
+	return isLacking || e.round.getLogState(node, latest) != logComplete || e.round.isRetiredLoss(subject, instant) ||
+		instant <= e.round.ForgottenGapsUntil
+}
+
 // checkContinuation lowers the claims if a client continues a write whose first batch the state has
 // dropped, together with the holders of its items. It must precede [evaluator.matchTransfers].
 func (e *evaluator) checkContinuation() {
@@ -227,14 +247,20 @@ func (e *evaluator) checkContinuation() {
 // spans of that write would lack its earlier holders.
 func (e *evaluator) checkOrigin() {
 	w := &e.write
+	if w.hasOrigin() {
+		return
+	}
 	var t *transfer
 	for index := range w.transfers {
-		if sent := &w.transfers[index]; sent.sender.isNode() && !sent.evidence.containsAll(evidenceRecovered) &&
-			(t == nil || sent.unixMicroseconds < t.unixMicroseconds) {
+		switch sent := &w.transfers[index]; {
+		case !sent.sender.isNode() || sent.evidence.containsAll(evidenceRecovered):
+		case sent.evidence.containsAll(evidenceWitnessed):
+			e.checkWitnessedSend(sent)
+		case t == nil || sent.unixMicroseconds < t.unixMicroseconds:
 			t = sent
 		}
 	}
-	if t == nil || w.hasOrigin() {
+	if t == nil {
 		return
 	}
 	switch dueAt := t.unixMicroseconds + e.margin; {
@@ -249,5 +275,19 @@ func (e *evaluator) checkOrigin() {
 		e.addWriteViolation(ClaimMatching,
 			"%v sent material of write %x to %v, but that write was erased, or no client sent it",
 			t.sender, w.id, t.receiver)
+	}
+}
+
+// checkWitnessedSend takes a send of a write without an origin.
+//
+// Invariant: the record of a witness accuses nobody of sending an erased write. A drop awaits only the logs of
+// the two ends, and a witness can log or ship its copy at any later time. The copy shows a new send only if
+// both ends can lack their records, and is then a gap.
+func (e *evaluator) checkWitnessedSend(t *transfer) {
+	switch dueAt := t.unixMicroseconds + e.margin; {
+	case dueAt > e.round.ProvedUntil:
+		e.write.awaitLog(party{}, dueAt)
+	case e.mayLackRecord(t.sender, t.unixMicroseconds) && e.mayLackRecord(t.receiver, t.unixMicroseconds):
+		e.write.awaitLog(unknownOrigin, e.write.lastFactAt)
 	}
 }

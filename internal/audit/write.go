@@ -83,8 +83,8 @@ func (e *evaluator) evaluateWrite(group []fact) error {
 			return err
 		}
 	}
-	if !isSaved && len(w.transfers)+len(w.commits)+len(w.holdings) == 0 {
-		return nil // A straggler erased its item of a dropped write.
+	if !isSaved && !slices.ContainsFunc(w.transfers, e.mayAddHolder) && len(w.commits)+len(w.holdings) == 0 {
+		return nil // A straggler erased its item of a dropped write, or a late log has a send from before the drop.
 	} else if !isSaved {
 		e.counts.WriteCount++
 	}
@@ -221,6 +221,7 @@ func (e *evaluator) mergeTransfer(t *transfer, earlier []*transfer) (isRepeated 
 				other.termRole = t.termRole
 			}
 			other.unixMicroseconds, isRepeated = min(other.unixMicroseconds, t.unixMicroseconds), true
+			other.evidence &^= evidenceWitnessed &^ t.evidence
 			if t.evidence&(evidenceReceived|evidenceRecovered) == evidenceReceived {
 				other.evidence &^= evidenceRecovered
 			}
@@ -256,7 +257,8 @@ func (e *evaluator) checkTransfer(t *transfer) {
 		e.counts.UnsentCount++
 		e.write.hasInferredSend = e.write.hasInferredSend || !t.sender.isNode()
 		t.evidence |= evidenceSent
-	case e.round == nil && (e.mayBeInReplacedTail(&t.sender, t.unixMicroseconds) || e.mayBeInDeficientPart(t.sender, t.unixMicroseconds)):
+	case e.round == nil && (e.mayBeInReplacedTail(&t.sender, t.unixMicroseconds) ||
+		e.mayBeInDeficientPart(t.sender, t.unixMicroseconds) || e.mayBeInClientTail(t.sender, t.unixMicroseconds)):
 		e.addOverlap(allClaims[:len(allClaims)-1], t.unixMicroseconds,
 			"%v received material of write %x from %v, whose log is incomplete", t.receiver, e.write.id, t.sender)
 	default:
