@@ -52,7 +52,8 @@ func (r *backupRecord) getObservedState() observedState {
 	return state
 }
 
-// readBackupRecord returns nil for a path that was never written, configured or purged.
+// readBackupRecord returns nil for a path that was never written, configured or purged. With an error, it returns
+// an unreadable record, which has what the read has established.
 func readBackupRecord(ctx context.Context, store Store, path string) (*backupRecord, error) {
 	secret, history, err := store.GetWithHistory(ctx, path)
 	deleted, isDeleted := errors.AsType[*client.DeletedError](err)
@@ -67,7 +68,11 @@ func readBackupRecord(ctx context.Context, store Store, path string) (*backupRec
 	case errors.Is(err, client.ErrNotFound) && history.Settings.Revision == 0 && history.DestroyedAt.IsZero():
 		return nil, nil
 	case err != nil && !errors.Is(err, client.ErrNotFound):
-		return nil, fmt.Errorf("read %q: %w", path, err)
+		record.IsDeleted, record.IsUnreadable = false, true
+		if len(history.Versions) > 0 {
+			record.Version, record.CreatedTime = history.Versions[0].Version, history.Versions[0].CreatedAt
+		}
+		return record, fmt.Errorf("read %q: %w", path, err)
 	}
 	return record, nil
 }

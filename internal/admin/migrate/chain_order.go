@@ -16,8 +16,11 @@ const maxClockError = 5 * time.Minute
 type segmentHistory struct {
 	// selected is the file whose state is restored.
 	selected *chainFile
-	// earlier holds the files that precede it, of all chains, newest first.
-	earlier []*chainFile
+	// restored holds the files whose first record of a path is its state: selected, its predecessors, and the files of
+	// other chains since its full backup. Those differ only if the cluster has lost what they hold.
+	restored []*chainFile
+	// older holds the other files that precede selected, newest first.
+	older []*chainFile
 	// later holds the files that may show a later state. Only they can show a restored version as destroyed.
 	later []*chainFile
 }
@@ -28,6 +31,12 @@ func (f *chainFile) listLinks() (links []*chainFile) {
 		links = append(links, link)
 	}
 	return links
+}
+
+// startsAfter reports whether the cluster's time shows that other was finished before f started.
+func (f *chainFile) startsAfter(other *chainFile) bool {
+	return min(f.header.FormatVersion, other.header.FormatVersion) > minSegmentFormatVersion &&
+		f.header.StartedTime.After(other.trailer.FinishedTime)
 }
 
 // sortFiles returns files, newest first. Links decide within a chain, and the times of the starts between chains.
@@ -61,11 +70,7 @@ func selectFiles(files []*chainFile, asOf, now time.Time) (history segmentHistor
 	history.selected, history.later = files[selectedIndex], slices.Clone(files[:selectedIndex])
 	links := history.selected.listLinks()
 	for _, file := range files[selectedIndex+1:] {
-		isLink := slices.Contains(links, file)
-		if isLink || isCandidate(file) {
-			history.earlier = append(history.earlier, file)
-		}
-		if isLink {
+		if slices.Contains(links, file) {
 			continue
 		}
 		if !file.trailer.FinishedTime.Before(history.selected.header.StartedTime) {
@@ -75,7 +80,15 @@ func selectFiles(files []*chainFile, asOf, now time.Time) (history segmentHistor
 			if err := checkTimes(history.selected, file, files, now); err != nil {
 				return history, err
 			}
+			history.older = append(history.older, file)
 		}
+	}
+	for _, link := range links {
+		// A file that overlaps link may have read a path earlier.
+		for len(history.older) > 0 && history.older[0].startsAfter(link) {
+			history.restored, history.older = append(history.restored, history.older[0]), history.older[1:]
+		}
+		history.restored = append(history.restored, link)
 	}
 	return history, nil
 }

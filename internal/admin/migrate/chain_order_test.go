@@ -180,3 +180,19 @@ func TestRangesWithoutAQuorumAreSavedAndNamed(t *testing.T) {
 		require.Equal(t, ImportCounts{Unchanged: 3}, counts)
 	})
 }
+
+func TestBackupOfAWipedClusterHidesNoSecret(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("chain/full", "", "a=1", "destroyed=1")
+	beforeWipe := c.takeBackup("daily", "", "a=2", "b=1", "destroy destroyed")
+	c.wipeDisks()
+	c.takeBackup("chain/second", "chain/full", "c=1")
+	require.Equal(t, "a=2 b=1 c=1", c.describeRestore(ChainOptions{}))
+
+	c.takeBackup("new-chain", "")
+	counts, _, failures, err := runImport(t, Importer{Store: new(clienttest.MemoryStore)}, c.openSource(ChainOptions{}), Position{})
+	require.NoError(t, err)
+	require.Equal(t, ImportCounts{Created: 1, Damaged: 2}, counts)
+	require.Contains(t, failures[0], "restore it with --as-of")
+	require.Equal(t, "a=2 b=1", c.describeRestore(ChainOptions{AsOf: beforeWipe}))
+}

@@ -13,6 +13,10 @@ import (
 var errSkippedByExport = fmt.Errorf("%w: the export skipped it, so only an earlier version can be restored",
 	ErrDamagedSource)
 
+// A cluster keeps the record of a deleted path, so a full backup lacks a path only if the cluster has lost it.
+var errLostBeforeBackup = fmt.Errorf("%w: only an older chain has it, so the cluster had lost it before the selected backup; "+
+	"restore it with --as-of, or leave that chain out", ErrDamagedSource)
+
 // ReadRecords is a [Source] of the latest record of each path in the selected files and their predecessors. It reads
 // one segment at a time, newest file first, so each secret is written once however long the chain is.
 func (c *Chain) ReadRecords(ctx context.Context, start Position, emit func(Record) error) error {
@@ -32,48 +36,40 @@ func (c *Chain) ReadRecords(ctx context.Context, start Position, emit func(Recor
 	return c.checkSelection(ctx, matcher)
 }
 
-// readSegmentRecords emits an error for what the selected file lacks: a path that its export has skipped, or a key
-// range. Only for those does it also search the files of other chains, and it marks what it finds as superseded.
+// segmentReader emits one record for each path of a segment, and an error for what the selected backup lacks.
+type segmentReader struct {
+	segmentHistory
+	matcher     *pathMatcher
+	emit        func(Record) error
+	laterStates map[pathDigest][]observedState
+	// A path is in skippedPaths from the record of an export that has skipped it until its next record with a state.
+	finishedPaths, skippedPaths map[pathDigest]bool
+}
+
 func (c *Chain) readSegmentRecords(segment segmentHistory, matcher *pathMatcher, emit func(Record) error) error {
 	laterStates, err := c.readLaterStates(segment)
 	if err != nil {
 		return err
 	}
-	unlistedRanges := segment.selected.trailer.UnlistedRanges
-	if len(unlistedRanges) > 0 {
+	if ranges := segment.selected.trailer.UnlistedRanges; len(ranges) > 0 {
 		err := emit(Record{Path: segment.selected.name, isFromChain: true, Err: fmt.Errorf(
-			"%w: the export could not list the key ranges %v, so it may lack their changes", ErrDamagedSource, unlistedRanges)})
+			"%w: the export could not list the key ranges %v, so it may lack their changes", ErrDamagedSource, ranges)})
 		if err != nil {
 			return err
 		}
 	}
-	// A path is in skippedPaths from the record of an export that has skipped it until its next record with a state.
-	finishedPaths, skippedPaths := map[pathDigest]bool{}, map[pathDigest]bool{}
+	reader := segmentReader{segment, matcher, emit, laterStates, map[pathDigest]bool{}, map[pathDigest]bool{}}
 	links := segment.selected.listLinks()
-	for _, file := range slices.Concat(links[:1], segment.earlier) {
-		isIncomplete := len(unlistedRanges) > 0 && file != segment.selected
-		takesAllPaths := isIncomplete || slices.Contains(links, file)
-		if !takesAllPaths && len(skippedPaths) == 0 {
-			continue
-		}
+	for index, file := range slices.Concat(segment.restored, segment.older) {
+		isLink, isOlder := slices.Contains(links, file), index >= len(segment.restored)
 		err := c.readFile(file, func(line []byte) error {
 			stored, err := parseBackupRecord(line)
-			digest := hashPath(stored.Path)
-			wasSkipped := skippedPaths[digest]
-			if err != nil || finishedPaths[digest] || wasSkipped && stored.IsUnreadable || !wasSkipped && !takesAllPaths ||
-				!matcher.matchPath(stored.Path) {
+			// What another chain has skipped says nothing about the selected one.
+			if err != nil || reader.finishedPaths[hashPath(stored.Path)] || stored.IsUnreadable && !isLink {
 				clear(stored.Value)
 				return err
 			}
-			if stored.IsUnreadable {
-				skippedPaths[digest] = true
-			} else {
-				finishedPaths[digest] = true
-				delete(skippedPaths, digest)
-			}
-			record := convertRecord(&stored)
-			record.laterStates, record.isSuperseded = laterStates[digest], wasSkipped || isIncomplete
-			return emit(record)
+			return reader.addRecord(&stored, file, isOlder)
 		})
 		if err != nil {
 			return err
@@ -82,12 +78,38 @@ func (c *Chain) readSegmentRecords(segment segmentHistory, matcher *pathMatcher,
 	return nil
 }
 
+// addRecord takes a record of an unfinished path. isOlder is true if file is in r.older.
+func (r *segmentReader) addRecord(stored *backupRecord, file *chainFile, isOlder bool) error {
+	digest, record := hashPath(stored.Path), convertRecord(stored)
+	wasSkipped := r.skippedPaths[digest]
+	record.laterStates = r.laterStates[digest]
+	record.isSuperseded = wasSkipped || len(r.selected.trailer.UnlistedRanges) > 0 && file != r.selected
+	isEmitted := true
+	switch {
+	case stored.IsUnreadable:
+		r.skippedPaths[digest], isEmitted = true, !wasSkipped
+		r.laterStates[digest] = append(r.laterStates[digest], record.savedState)
+	case isOlder && !record.isSuperseded:
+		// A file that overlaps the selected one may have a path that was created after that.
+		r.finishedPaths[digest], isEmitted = true, !stored.IsDeleted && !slices.Contains(r.later, file)
+		clear(record.Value)
+		record.Value, record.Err = nil, errLostBeforeBackup
+	default:
+		r.finishedPaths[digest] = true
+	}
+	if isEmitted && r.matcher.matchPath(stored.Path) {
+		return r.emit(record)
+	}
+	clear(record.Value)
+	return nil
+}
+
 // readLaterStates returns the records of the later files that show a destruction.
 func (c *Chain) readLaterStates(segment segmentHistory) (map[pathDigest][]observedState, error) {
-	if c.options.RestoresDestroyed {
-		return nil, nil
-	}
 	states := map[pathDigest][]observedState{}
+	if c.options.RestoresDestroyed {
+		return states, nil
+	}
 	for _, file := range segment.later {
 		err := c.readFile(file, func(line []byte) error {
 			// The search saves decoding the other records.

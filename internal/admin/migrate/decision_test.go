@@ -224,3 +224,15 @@ func TestOnlyAnOutageEndsAnImport(t *testing.T) {
 		require.Less(t, counts.Unavailable, maxUnavailableSeriesLength)
 	})
 }
+
+func TestDestroyedVersionDoesNotFillASkippedPath(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("full", "", "a=1", "leaked=1")
+	c.applyChanges("a=2", "leaked=2")
+	c.destroyVersion("leaked", 1)
+	exporter := c.newExporter("full")
+	exporter.Store, exporter.OnUnreadable = lostSharesStore{c}, func(error) {}
+	_, err := exporter.WriteDirectory(t.Context(), c.getDirectory("second"))
+	require.NoError(t, err)
+	require.Equal(t, "a=1", c.describeRestore(ChainOptions{}))
+}

@@ -352,7 +352,7 @@ func (e *directoryExport) readPath(ctx context.Context, item *exportedPath) (bul
 		defer e.reportMutex.Unlock()
 		e.OnUnreadable(err)
 		item.isSkipped = true
-		record, item.Hashes, outcome = &backupRecord{Path: item.Path, IsUnreadable: true}, nil, OutcomeUnreadable
+		item.Hashes, outcome = nil, OutcomeUnreadable
 	case err != nil || record == nil:
 		return "", err
 	case record.IsDeleted:

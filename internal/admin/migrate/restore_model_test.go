@@ -27,6 +27,8 @@ type modelPath struct {
 	label     string
 	// destroyedTexts holds the destroyed values and the purged labels.
 	destroyedTexts []string
+	// isLost is true in a prediction if only a backup before the selected chain has a secret.
+	isLost bool
 }
 
 func (p modelPath) getValue() string {
@@ -36,11 +38,12 @@ func (p modelPath) getValue() string {
 	return p.values[len(p.values)-1]
 }
 
-// modelSnapshot is the state that a file and its predecessors hold of a path.
+// modelSnapshot is the state of a path at the export of its segment.
 type modelSnapshot struct {
 	modelPath
-	// runNumber counts the runs of all exports.
-	runNumber int
+	// runNumber counts the runs of all exports. fullRunNumber is that of the chain's full backup.
+	runNumber, fullRunNumber int
+	isWritten                bool
 }
 
 type modelBackup struct {
@@ -139,11 +142,11 @@ func (m *restoreModel) runExport(backup *modelBackup, readCount int) {
 			continue
 		}
 		path, isWritten := m.paths[name]
-		// An increment keeps what a wipe has removed.
-		if index := slices.IndexFunc(m.backups, func(b *modelBackup) bool { return b.name == backup.previousName }); index >= 0 && !isWritten {
-			path = m.backups[index].snapshots[name].modelPath
+		snapshot := modelSnapshot{path, len(m.runEndTimes), len(m.runEndTimes), isWritten}
+		if index := slices.IndexFunc(m.backups, func(b *modelBackup) bool { return b.name == backup.previousName }); index >= 0 {
+			snapshot.fullRunNumber = m.backups[index].snapshots[name].fullRunNumber
 		}
-		backup.snapshots[name] = modelSnapshot{path, len(m.runEndTimes)}
+		backup.snapshots[name] = snapshot
 	}
 	m.runEndTimes = append(m.runEndTimes, time.Now())
 	time.Sleep(time.Millisecond) // The nodes' time has whole microseconds.
@@ -178,18 +181,30 @@ func (m *restoreModel) predictState(lastRunNumber int) (paths map[string]modelPa
 	paths, destroyedTexts = map[string]modelPath{}, map[string][]string{}
 	backups, _ := m.listBackups(true)
 	for _, name := range m.pathNames {
-		newest := modelSnapshot{runNumber: -1}
+		newest, newestWritten := modelSnapshot{runNumber: -1}, modelSnapshot{runNumber: -1}
 		for _, backup := range backups {
-			if snapshot := backup.snapshots[name]; snapshot.runNumber > lastRunNumber {
+			snapshot := backup.snapshots[name]
+			if snapshot.runNumber > lastRunNumber {
 				destroyedTexts[name] = append(destroyedTexts[name], snapshot.destroyedTexts...)
-			} else if snapshot.runNumber > newest.runNumber {
+				continue
+			}
+			if snapshot.runNumber > newest.runNumber {
 				newest = snapshot
 			}
+			if snapshot.isWritten && snapshot.runNumber > newestWritten.runNumber {
+				newestWritten = snapshot
+			}
 		}
-		paths[name] = newest.modelPath
+		// An increment keeps what a wipe has removed, and a full backup only names it.
+		if paths[name] = newestWritten.modelPath; newestWritten.runNumber < newest.fullRunNumber {
+			paths[name] = modelPath{isLost: newestWritten.getValue() != ""}
+		}
 	}
 	return paths, destroyedTexts
 }
+
+// actionLost stands for errLostBeforeBackup.
+const actionLost Action = "lost"
 
 var errInterrupted = errors.New("interrupted")
 
@@ -237,7 +252,7 @@ func (m *restoreModel) runRestore(importer Importer, source Source) map[string]A
 			actions[result.Path] = result.Action
 			return nil
 		}
-		counts, _, _, err := runImport(m.t, importer, func(_ context.Context, _ Position, emit func(Record) error) (err error) {
+		counts, _, failures, err := runImport(m.t, importer, func(_ context.Context, _ Position, emit func(Record) error) (err error) {
 			for index := 0; index < len(records) && err == nil; index++ {
 				record := records[index]
 				record.Value = slices.Clone(record.Value)
@@ -247,6 +262,11 @@ func (m *restoreModel) runRestore(importer Importer, source Source) map[string]A
 		}, Position{})
 		if !errors.Is(err, errInterrupted) {
 			require.NoError(m.t, err)
+			for _, name := range m.pathNames {
+				if slices.Contains(failures, (&RecordError{Path: name, Cause: errLostBeforeBackup}).Error()) {
+					actions[name] = actionLost
+				}
+			}
 			require.Equal(m.t, []int{len(records), len(records)}, []int{counts.GetValidCount(), len(actions)})
 			return actions
 		}
@@ -269,11 +289,12 @@ func (m *restoreModel) verifyRestore(importer Importer, source Source, expected 
 	actions := m.runRestore(importer, source)
 	for _, name := range m.pathNames {
 		actual, path := m.readTexts(importer.Store, name), expected[name]
+		require.Equal(m.t, path.isLost, actions[name] == actionLost, name)
 		switch actions[name] {
 		case ActionDestroyedLater, ActionKeepDeleted:
 			require.NotEmpty(m.t, destroyedTexts[name], "%s is omitted", name)
 			require.Equal(m.t, previousTexts[name], actual, name)
-		case "", ActionDeletedOnlyInSource:
+		case "", actionLost, ActionDeletedOnlyInSource:
 			require.Empty(m.t, path.getValue(), name)
 			require.True(m.t, path.label == "" || actions[name] != "", name)
 			require.Equal(m.t, previousTexts[name], actual, name)
