@@ -108,8 +108,6 @@ func (f *exportFlags) validateOutput(command *cobra.Command, output string) erro
 		return fmt.Errorf("--prefix names the reserved prefix %s/, which import does not restore", access.ReservedPrefix)
 	case command.Flags().Changed("max-age") && (f.maxAge < time.Second || f.metricsFile == ""):
 		return fmt.Errorf("--max-age is %v, expected at least 1s, and --metrics-file", f.maxAge)
-	case command.Flags().Changed("since") && f.previousDirectory == "":
-		return errors.New("--since is empty, expected a backup directory")
 	case isDirectory && (f.prefix != "" || output == "-"):
 		return errors.New(`a backup directory holds all secrets; --prefix and "-" need a single file, without --since`)
 	case !isDirectory && command.Flags().Changed("shard"):

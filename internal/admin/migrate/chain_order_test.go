@@ -114,7 +114,7 @@ func TestEvidentlyWrongTimeDecidesNothing(t *testing.T) {
 
 func TestExportMixesNoRecipients(t *testing.T) {
 	c := newMockCluster(t)
-	otherKey, err := age.GenerateX25519Identity()
+	otherKey, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
 	own, other := c.key.Recipient(), otherKey.Recipient()
 	export := func(name, previousName, shard string, recipients ...age.Recipient) error {

@@ -78,7 +78,7 @@ func (l *Lister) FindChangedBuckets(
 			return nil, nil, err
 		}
 		wallTime := time.UnixMicro(int64(reply.WallTime))
-		reply.clockOffset = min(max(0, wallTime.Sub(time.Now())), wallTime.Add(time.Microsecond).Sub(sentAt))
+		reply.clockOffset = min(max(0, time.Until(wallTime)), wallTime.Add(time.Microsecond).Sub(sentAt))
 		return reply, &reply.Ranges, cmp.Or(l.checkMapVersion(node, reply.MapVersion), checkServesRanges(&reply.Ranges))
 	}
 	replies, err := call.collectReplies(ctx)
