@@ -117,6 +117,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Mapping KV objects to bytes, and the status of an indeterminate write](kv-mapping.md)
 - [Import and export](import-export.md)
 - [Incremental backups](incremental-backup.md)
+- [Which backup a restore takes](restore-order.md)
+- [What an imported record does to a path](restore-decision.md)
 - [Deployment, replacement and upgrades](deployment.md)
 - [Upgrades from the released commits, and a fresh clone](upgrade-check.md)
 - [Safe defaults of import, bench and recover](safe-defaults.md)
