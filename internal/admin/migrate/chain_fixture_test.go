@@ -40,6 +40,8 @@ type mockCluster struct {
 	// getNodeTime and isNodeDown may be nil.
 	getNodeTime func(placement.NodeID) time.Time
 	isNodeDown  func(placement.NodeID) bool
+	// callLock lets a listing wait for the calls that it has abandoned, which would race with the next change.
+	callLock sync.RWMutex
 }
 
 func newMockCluster(t *testing.T) *mockCluster {
@@ -142,8 +144,10 @@ func (c *mockCluster) VisitUnknownCommits(
 	return len(c.commits[bucket]), nil
 }
 
-func (c *mockCluster) callNode(_ context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
-	if c.isNodeDown != nil && c.isNodeDown(node) {
+func (c *mockCluster) callNode(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+	c.callLock.RLock()
+	defer c.callLock.RUnlock()
+	if ctx.Err() != nil || c.isNodeDown != nil && c.isNodeDown(node) {
 		return syscall.ECONNREFUSED
 	}
 	service := listing.Service{
@@ -174,6 +178,10 @@ func (c *mockCluster) newExporter(previousName string) *DirectoryExporter {
 	exporter := &DirectoryExporter{
 		Limits: Limits{Concurrency: 8}, Store: c, ClusterID: "test", Recipients: []age.Recipient{c.key.Recipient()},
 		RunLister: func(ctx context.Context, list func(context.Context, *listing.Lister) error) error {
+			defer func() {
+				c.callLock.Lock()
+				defer c.callLock.Unlock()
+			}()
 			return list(ctx, &listing.Lister{
 				Map: c.clusterMap, Call: c.callNode,
 				GetPeerState: func(placement.NodeID) register.PeerState { return register.PeerState{IsAvailable: true} },

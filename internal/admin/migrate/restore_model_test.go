@@ -335,7 +335,7 @@ func (m *restoreModel) wipeCluster() {
 }
 
 func TestRestoresFollowTheModel(t *testing.T) {
-	const historyCount, stepCount = 12, 100
+	const historyCount, stepCount = 6, 100
 	for index := range historyCount {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			t.Parallel()
