@@ -82,7 +82,7 @@ func (s *Service) releaseHTTPSSuccessor(
 		return peer, nil, errors.Join(loadErr, fmt.Errorf("%w: the collector has no successor for %v; run `init` with "+
 			"the authority's key, and install the collector's bundle", ErrUnavailable, peer))
 	}
-	if err := s.checkRevocation(ctx, peer, caller); err != nil {
+	if err := s.checkServer(ctx, peer, caller); err != nil {
 		return peer, nil, err
 	}
 	return peer, &reply{Certificate: successor.Raw}, nil

@@ -125,6 +125,9 @@ func inspectNode(
 	if err := survey.CheckMajority(); err != nil {
 		return nil, fmt.Errorf("%w: %w; the nodes also refuse a revoked certificate", ErrUnavailable, err)
 	}
+	if err := survey.CheckClock(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
 	evidence := NodeEvidence{node: revocation.FindLatestEvidence(survey.Evidence)}
 	incarnation, isUsed, err := evidence.findIncarnation(node, key)
 	if err != nil || isUsed {

@@ -2,6 +2,7 @@ package enrollment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/x509"
@@ -17,6 +18,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
@@ -120,7 +122,7 @@ func (s *Service) renewCertificate(
 	case !bytes.Equal(identity.GetOriginalCertificate(caller).AuthorityKeyId, issuerID):
 		err = fmt.Errorf("%w: the collector has another authority than %v; finish the rotation", ErrUnavailable, peer)
 	default:
-		err = s.checkRevocation(ctx, peer, caller)
+		err = s.checkServer(ctx, peer, caller)
 	}
 	if err != nil {
 		return peer, nil, err
@@ -130,6 +132,18 @@ func (s *Service) renewCertificate(
 		return peer, nil, err
 	}
 	return peer, &reply{Certificate: renewed.Raw}, nil
+}
+
+// checkServer is [Service.checkIncarnation] for a server that is not a node.
+func (s *Service) checkServer(ctx context.Context, server identity.Peer, certificate *x509.Certificate) error {
+	if err := s.checkRevocation(ctx, server, certificate); err != nil {
+		return err
+	}
+	survey := revocation.SurveyNodes(ctx, s.Pool, s.Map.Get(), placement.NodeID{}, nil) // Any subject gives the clocks.
+	if err := survey.CheckClock(); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
 }
 
 // checkIncarnation asks a majority, which includes a node of each reservation.
@@ -147,7 +161,7 @@ func (s *Service) checkIncarnation(ctx context.Context, node identity.Peer, cert
 		revocation.GetPublicKey(latest.Certificate) != revocation.GetPublicKey(certificate) {
 		return fmt.Errorf("%w: %v is replaced", ErrDenied, node)
 	}
-	if err := survey.CheckMajority(); err != nil {
+	if err := cmp.Or(survey.CheckMajority(), survey.CheckClock()); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return nil

@@ -55,12 +55,17 @@ func (m *Request) Code(c *codec.Codec) {
 }
 
 // Reply holds certificates in DER form.
-type Reply struct{ Certificates [][]byte }
+type Reply struct {
+	Certificates [][]byte
+	// UnixSeconds is the wall time of the node.
+	UnixSeconds uint64
+}
 
 // Code implements [codec.Message].
 func (m *Reply) Code(c *codec.Codec) {
 	codec.List(c, &m.Certificates, func(certificate *[]byte, c *codec.Codec) { c.Bytes(certificate) })
 	c.Require(len(m.Certificates) <= maxCertificateCount)
+	codec.Uint(c, &m.UnixSeconds)
 }
 
 // ConfirmCertificate adds certificate, in DER form, and returns nil if the list then
@@ -87,7 +92,7 @@ func (l *List) HandleRequest(request *Request) *Reply {
 	for _, floor := range request.Floors {
 		floors[floor.Node] = floor.Incarnation
 	}
-	reply := new(Reply)
+	reply := &Reply{UnixSeconds: uint64(time.Now().Unix())}
 	for node, known := range *l.entries.Load() {
 		if !known.isStale && known.incarnation > floors[node] && len(reply.Certificates) < maxCertificateCount {
 			reply.Certificates = append(reply.Certificates, known.certificate.Raw)

@@ -16,8 +16,12 @@ import (
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
-// surveyTimeout bounds a survey that no majority answers.
-const surveyTimeout = 10 * time.Second
+const (
+	// surveyTimeout bounds a survey that no majority answers.
+	surveyTimeout = 10 * time.Second
+	// maxClockLead is far below the day by which a certificate is valid before its issuance.
+	maxClockLead = time.Hour
+)
 
 // Evidence is a verified certificate of a node.
 type Evidence struct {
@@ -32,6 +36,8 @@ type Survey struct {
 	// Evidence has one element for each of them that knows a replacement.
 	Evidence []Evidence
 	subject  placement.NodeID
+	// unixSeconds has the wall time of each answer.
+	unixSeconds []uint64
 }
 
 // SurveyNodes asks all nodes for their evidence about subject, after it has given them offered,
@@ -57,6 +63,7 @@ func SurveyNodes(ctx context.Context, pool *transport.Pool, clusterMap *placemen
 			if evidence, isFound := verifier.verifyReply(&reply)[subject]; isFound {
 				survey.Evidence = append(survey.Evidence, evidence)
 			}
+			survey.unixSeconds = append(survey.unixSeconds, reply.UnixSeconds)
 			if survey.AnswerCount++; survey.AnswerCount == survey.MajorityCount {
 				time.AfterFunc(PullInterval, cancel)
 			}
@@ -188,6 +195,24 @@ func (e *ConflictError) Error() string {
 
 // CheckMajority returns a [MajorityError] unless a majority has answered s.
 func (s *Survey) CheckMajority() error { return s.checkCount(s.AnswerCount) }
+
+// CheckClock returns nil if the local clock is at most maxClockLead ahead of those of a majority.
+//
+// Invariant: a collector hands out no certificate without this check. One that starts in the future would replace
+// the only valid certificate of its holder, and a site's collector and servers share their time source.
+func (s *Survey) CheckClock() error {
+	now, agreeingCount := time.Now(), 0
+	for _, unixSeconds := range s.unixSeconds {
+		if unixSeconds >= uint64(max(now.Add(-maxClockLead).Unix(), 0)) {
+			agreeingCount++
+		}
+	}
+	if agreeingCount < s.MajorityCount {
+		return fmt.Errorf("%d of the %d nodes that answer have a clock at most %v behind this host's %s, expected %d",
+			agreeingCount, s.AnswerCount, maxClockLead, now.UTC().Format(time.RFC3339), s.MajorityCount)
+	}
+	return nil
+}
 
 func (s *Survey) checkCount(nodeCount int) error {
 	if nodeCount >= s.MajorityCount {

@@ -158,6 +158,30 @@ func TestJoinHistoryKeepsTheLastDay(t *testing.T) {
 	})
 }
 
+// The second bubble starts at the time at which the first has started.
+func TestReloadLeavesARenewalThatIsNotYetValid(t *testing.T) {
+	var credentials *Credentials
+	var original *x509.Certificate
+	synctest.Test(t, func(*testing.T) {
+		f := newRenewalFixture(t)
+		f.savePeer(Peer{Role: RoleCollector})
+		var err error
+		credentials, err = LoadCredentials(f.authorityFile, f.certificateFile, f.keyFile)
+		require.NoError(t, err)
+		original = credentials.GetSnapshot().Certificate
+		time.Sleep(DefaultLifetime / 2)
+		renewed, err := credentials.GetSnapshot().CertifyRenewal(original)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(f.certificateFile+RenewedSuffix, EncodeCertificate(renewed), 0o600))
+		require.NoError(t, credentials.ReloadFiles())
+		require.True(t, renewed.Equal(credentials.GetSnapshot().Certificate))
+	})
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, credentials.ReloadFiles())
+		require.True(t, original.Equal(credentials.GetSnapshot().Certificate))
+	})
+}
+
 func BenchmarkVerifyCertificate(b *testing.B) {
 	authority, err := NewAuthority()
 	require.NoError(b, err)

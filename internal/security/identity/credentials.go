@@ -162,7 +162,8 @@ func (c *Credentials) ReloadFiles() error {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
 	stamps := c.files.getStamps()
-	if stamps.isEqual(c.loadedStamps) {
+	// After a jump of the clock, the other of the original and its renewal may be the valid one.
+	if stamps.isEqual(c.loadedStamps) && (stamps[2] == nil || IsInValidityPeriod(c.GetSnapshot().Certificate)) {
 		return nil
 	}
 	renewed, err := c.files.loadSnapshot()
