@@ -196,24 +196,12 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 	case result.Status == register.StatusConflict:
 		return Metadata{}, newConflictError(&command, &result.WriterResult)
 	case result.Status == register.StatusIndeterminate:
-		return Metadata{}, addBlockingVersion(&indeterminateError{path: path, command: result.Command}, path, &result)
-	case result.BlockingVersion != 0:
-		return Metadata{}, addBlockingVersion(ErrUnavailable, path, &result)
+		return Metadata{}, newIndeterminateError(path, &result.WriterResult)
 	case result.Cause != nil:
 		return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, result.Cause)
 	default:
 		return Metadata{}, fmt.Errorf("%w: too few nodes can store or vote on %q", ErrUnavailable, path)
 	}
-}
-
-// addBlockingVersion returns err with the cause and the remedy, if result names a version that blocks path.
-func addBlockingVersion(err error, path string, result *coordinator.RetryResult) error {
-	if result.BlockingVersion == 0 {
-		return err
-	}
-	return fmt.Errorf("%w: an unfinished refresh of version %d of %q has lost its items; "+
-		"save that version, which may still be readable, and then destroy only that version",
-		err, result.BlockingVersion, path)
 }
 
 func newWriteMetadata(result *register.WriterResult, createdAt register.Timestamp) Metadata {

@@ -86,6 +86,10 @@ func (e *DeletedError) Unwrap() error { return ErrNotFound }
 // writer key counts only if the key ring was created for this cluster after the value, as after the loss of a ring.
 type UnreadableError struct {
 	Version uint64
+	// IsLost is true if the put of Version lost its items before it was acknowledged. No later read returns it.
+	// RemainingVersion is then the next lower version with a secret, or 0 if that is unknown or deleted.
+	IsLost           bool
+	RemainingVersion uint64
 	// Revision is that of the path.
 	Revision Revision
 	Cause    error
@@ -98,5 +102,8 @@ func (e *UnreadableError) Unwrap() error { return e.Cause }
 // IsTransient reports whether an operation that returned err may succeed later. After
 // [ErrIndeterminate] it may also have been applied, so repeat only an idempotent one.
 func IsTransient(err error) bool {
+	if unreadable, isUnreadable := errors.AsType[*UnreadableError](err); isUnreadable && unreadable.IsLost {
+		return false
+	}
 	return errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnauthenticated) || errors.Is(err, ErrIndeterminate)
 }

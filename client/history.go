@@ -25,11 +25,13 @@ type VersionInfo struct {
 	Deletion  DeletionKind
 	// ExpiresAt is the time from which the shares are erased, or zero if they are kept or already erased.
 	ExpiresAt time.Time
+	// IsLost is true if the put lost its items before it was acknowledged. A read of the version then refuses.
+	IsLost bool
 	// PutID identifies the put that created the version. See [VersionInfo.IsRollbackCopy].
 	PutID [16]byte
 }
 
-// IsReadable reports whether [Client.GetVersion] returns the version.
+// IsReadable reports whether the version is not deleted. [Client.GetVersion] then returns it, unless it is lost.
 func (v VersionInfo) IsReadable() bool { return v.DeletedAt.IsZero() }
 
 // HasSecret reports whether the version is readable, or can be undeleted.
@@ -90,7 +92,7 @@ func newHistory(state *register.State) History {
 	for _, retained := range state.Retained {
 		info, expiresAt := newVersionInfo(&retained.Value), convertTimestamp(retained.ExpiresAt)
 		info.ReplacedAt = convertTimestamp(retained.ReplacedAt)
-		if info.IsReadable() || info.HasSecret() && expiresAt.Before(info.ExpiresAt) {
+		if !state.IsPinned(&retained) && (info.IsReadable() || info.HasSecret() && expiresAt.Before(info.ExpiresAt)) {
 			info.ExpiresAt = expiresAt
 		}
 		history.Versions = append(history.Versions, info)
@@ -102,6 +104,7 @@ func newVersionInfo(value *register.Value) VersionInfo {
 	info := VersionInfo{
 		Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt), PutID: value.GetPayloadWriteID(),
 		PutAt: convertOptionalTimestamp(value.PutAt), WriterTime: convertTimestamp(value.GetWriterTime()),
+		IsLost: value.IsLost,
 	}
 	if !value.IsReadable() {
 		info.DeletedAt, info.Deletion = convertTimestamp(value.DeletedAt), DeletionKind(value.Deletion)

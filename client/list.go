@@ -133,8 +133,7 @@ func (c *Client) callInBackground(ctx context.Context, node placement.NodeID, re
 }
 
 func (c *Client) readPresence(ctx context.Context, path string) (bool, error) {
-	result := c.coordinator.Read(ctx, path, true)
-	clear(result.Secret)
+	result := c.coordinator.ReadHistory(ctx, path)
 	if !result.IsAnswered {
 		return false, fmt.Errorf("the unfinished write of %q cannot be resolved: %w", path, context.Cause(ctx))
 	}

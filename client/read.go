@@ -61,6 +61,9 @@ func (c *Client) runRead(
 	if result.IsAnswered {
 		return result, nil
 	}
+	if result.IsLost {
+		return result, c.newLostError(ctx, path, result)
+	}
 	err := fmt.Errorf("%w: no read quorum with 8 shares of %q answered in time (%w)",
 		ErrUnavailable, path, context.Cause(ctx))
 	if result.UnreadableVersion != 0 {
@@ -68,6 +71,29 @@ func (c *Client) runRead(
 		return result, &UnreadableError{Version: result.UnreadableVersion, Revision: Revision(result.Revision), Cause: err}
 	}
 	return nil, err
+}
+
+// newLostError names the version that is left. It reads the history if result lacks that.
+func (c *Client) newLostError(ctx context.Context, path string, result *register.ReaderResult) *UnreadableError {
+	lost := &UnreadableError{Version: result.UnreadableVersion, IsLost: true, Revision: Revision(result.Revision)}
+	lost.Cause = fmt.Errorf("%w: version %d of %q lost its items before its put was acknowledged",
+		ErrUnavailable, lost.Version, path)
+	state := result.UnreadableState
+	if state == nil {
+		if state = c.coordinator.ReadHistory(ctx, path).State; state == nil {
+			return lost
+		}
+	}
+	switch previous := state.FindVersion(findWriteBelow(state, lost.Version)); {
+	case previous == nil:
+		lost.Cause = fmt.Errorf("%w; no earlier version is left", lost.Cause)
+	case previous.IsReadable():
+		lost.RemainingVersion = previous.Version
+		lost.Cause = fmt.Errorf("%w; version %d is left, and can be read by its number", lost.Cause, previous.Version)
+	default:
+		lost.Cause = fmt.Errorf("%w; version %d is left, but is deleted", lost.Cause, previous.Version)
+	}
+	return lost
 }
 
 func newMetadata(result *register.ReaderResult) Metadata {
@@ -87,7 +113,7 @@ func (c *Client) openSecret(path string, result *register.ReaderResult, includes
 	switch {
 	case value.Version == 0:
 		return newEmptySecret(metadata.Revision), ErrNotFound
-	case !value.HasSecret(), value.IsSoftDeleted() && !includesSoftDeleted:
+	case value.IsErased(), value.IsSoftDeleted() && !includesSoftDeleted:
 		return newEmptySecret(metadata.Revision), newDeletedError(value, metadata)
 	}
 	envelope, err := c.authenticateValue(path, value.GetPayloadWriteID(), result.Secret)

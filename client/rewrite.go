@@ -86,6 +86,9 @@ func (c *Client) readHighestWrite(ctx context.Context, path string, maxVersion u
 		result, err := c.runRead(ctx, path, func(ctx context.Context) *register.ReaderResult {
 			return c.coordinator.ReadVersion(ctx, path, version, true)
 		})
+		if result != nil && result.IsLost {
+			result, err = &register.ReaderResult{State: result.UnreadableState, Revision: result.Revision}, nil
+		}
 		if err != nil || result.Value.HasSecret() {
 			return result, err
 		}

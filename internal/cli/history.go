@@ -22,7 +22,9 @@ type versionReport struct {
 
 func newVersionReport(info client.VersionInfo) versionReport {
 	state := "erased"
-	if info.IsReadable() {
+	if info.IsLost && info.HasSecret() {
+		state = "lost"
+	} else if info.IsReadable() {
 		state = "readable"
 	} else if info.HasSecret() {
 		state = "deleted"

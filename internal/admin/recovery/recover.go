@@ -182,7 +182,9 @@ func (s *DiskSet) recoverRecord(record *mergedRecord, undecided []register.ItemH
 	if latest.Version == 0 && len(result.Warnings) > 0 {
 		result.Err = ErrUndecided
 	}
-	index := slices.IndexFunc(latest.Retained, func(version register.RetainedVersion) bool { return version.IsReadable() })
+	index := slices.IndexFunc(latest.Retained, func(version register.RetainedVersion) bool {
+		return version.IsReadable() && !version.IsLost
+	})
 	if result.Err != nil && index >= 0 {
 		result.Err = fmt.Errorf("%w; --version %d recovers an earlier version", result.Err, latest.Retained[index].Version)
 	}
@@ -201,6 +203,9 @@ func (s *DiskSet) recoverValue(record *mergedRecord, value *register.Value) *Res
 	switch {
 	case value.Version == 0:
 		result.Err = ErrNoRecord
+	case value.IsLost && !value.IsErased():
+		result.Err = fmt.Errorf("version %d: %w: its put lost its items before it was acknowledged",
+			value.Version, sharing.ErrTooFewShares)
 	case value.IsSoftDeleted():
 		result.Err = fmt.Errorf("version %d: %w, but its items are retained; --write-id %x recovers it",
 			value.Version, ErrDeleted, value.WriteID)

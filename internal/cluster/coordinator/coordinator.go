@@ -159,9 +159,10 @@ func (c *Coordinator) runReader(
 		reader := register.NewReader(execution, execution.useMap(path), path, isContended)
 		reader.IncludesSoftDeleted = includesSoftDeleted
 		reader.SetSelection(selection)
-		// A read ends unanswered before ctx only if its key range has moved, or has another pair.
-		if execution.runOperation(ctx, reader); reader.GetResult().IsAnswered || ctx.Err() != nil {
-			return reader.GetResult()
+		execution.runOperation(ctx, reader)
+		// Otherwise a read ends before ctx only if its key range has moved, or has another pair.
+		if result := reader.GetResult(); result.IsAnswered || result.IsLost || ctx.Err() != nil {
+			return result
 		}
 	}
 }

@@ -19,8 +19,8 @@ func TestAbstentionEndsOnlyWithACommitOrTheSameProposal(t *testing.T) {
 		"lower commit":         {func(r *Record) { r.Learn(createProposal(4, 1)) }, true},
 		"higher accept":        {func(r *Record) { r.Accept(createProposal(6, 1)) }, true},
 		"withdrawal":           {func(r *Record) { r.Withdraw(Ballot{Time: 5}) }, true},
-		"other value":          {func(r *Record) { r.MergeProposal(createProposal(5, 2), nil) }, true},
-		"the witnessed value":  {func(r *Record) { r.MergeProposal(createProposal(5, 1), nil) }, false},
+		"other value":          {func(r *Record) { r.MergeProposal(createProposal(5, 2)) }, true},
+		"the witnessed value":  {func(r *Record) { r.MergeProposal(createProposal(5, 1)) }, false},
 		"commit of its ballot": {func(r *Record) { r.Learn(createProposal(5, 1)) }, false},
 		"higher commit":        {func(r *Record) { r.Learn(createProposal(6, 2)) }, false},
 	} {

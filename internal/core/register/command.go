@@ -99,6 +99,8 @@ type Command struct {
 	voterTime Timestamp
 	// retentionStart is at least voterTime. See [voterClocks.setCommandTimes].
 	retentionStart Timestamp
+	// firstBatchVersion, unless 0, is the lowest version that the ballot which applies the command can create.
+	firstBatchVersion uint64
 	// WaitsForLateHomes makes the [Writer] of a put ignore reply time estimates. It is not sent.
 	WaitsForLateHomes bool
 }
@@ -172,6 +174,9 @@ const (
 	StatusFenced
 	// StatusSuperseded means that the command never applied, and never will with its VersionLimit.
 	StatusSuperseded
+	// StatusUnverified means that the command applied, but that its items are lost or may be. A [Writer] reports
+	// it as StatusIndeterminate.
+	StatusUnverified
 	statusCount
 )
 
@@ -218,10 +223,7 @@ func (s *State) applyOnce(command *Command) Outcome {
 		case command.VersionLimit != 0 && s.CheckedVersion >= command.VersionLimit:
 			return Outcome{Status: StatusSuperseded}
 		case command.Kind == CommandRefresh:
-			s.updateWrite(command.PreviousWriteID, func(value *Value) {
-				value.OriginalWriteID = value.GetPayloadWriteID()
-				value.WriteID, value.RefreshedAt, value.Locations = command.WriteID, max(command.IssuedAt, 1), command.Locations
-			})
+			s.applyRefresh(command)
 		default:
 			s.applyChange(command)
 		}
@@ -232,10 +234,14 @@ func (s *State) applyOnce(command *Command) Outcome {
 		}
 		s.recordDecision(decision, now)
 	}
-	if decision.IsConflict {
+	switch {
+	case decision.IsConflict:
 		return Outcome{Status: StatusConflict, Version: decision.Version}
+	case decision.IsUnverified:
+		return Outcome{Status: StatusUnverified, Version: decision.Version}
+	default:
+		return Outcome{Status: StatusApplied, Version: decision.Version}
 	}
-	return Outcome{Status: StatusApplied, Version: decision.Version}
 }
 
 // getDecisionTime returns the voters' time, within maxClockCorrection of the birth of m. A client's wrong

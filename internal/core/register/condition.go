@@ -49,7 +49,7 @@ func (s *State) hasConflict(command *Command) bool {
 	}
 	switch {
 	case command.Kind == CommandUndelete:
-		return len(command.Versions) == 0 && !s.HasSecret()
+		return len(command.Versions) == 0 && s.IsErased()
 	case command.Kind == CommandConfigure:
 		return s.Settings.hasConflict(command)
 	case command.Kind != CommandPut:

@@ -15,9 +15,9 @@ func (p *Proposer) startConfirmation() {
 }
 
 // handleConfirmation records the reply of node, which is nil if the call failed. A voter with a later
-// commit rejects the accept, but confirms.
+// commit rejects the accept, but confirms, unless that commit revokes a write of the proposal.
 func (p *Proposer) handleConfirmation(node placement.NodeID, vote *Vote) {
-	if vote != nil && vote.Floor.IsAbove(p.prepare.Ballot) {
+	if vote != nil && vote.Floor.IsAbove(p.prepare.Ballot) && !vote.RevokesWrite {
 		vote = &Vote{Voter: vote.Voter, IsReady: vote.IsReady, IsGranted: true}
 	}
 	p.confirmations.handleVote(node, vote)

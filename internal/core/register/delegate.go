@@ -106,7 +106,7 @@ func (d *Delegate) DecideCommands() {
 			isRetried = d.environment.WaitForRetry(minRetryDelay + result.RoundTrip + queueingDelay)
 		}
 		if !isRetried {
-			d.refuseCommands(result.BlockingVersion)
+			d.refuseCommands()
 			return
 		}
 		d.removeExpiredCommands(queueTimeoutFactor * timeout)
@@ -185,12 +185,8 @@ func (d *Delegate) removeExpiredCommands(timeout time.Duration) {
 	})
 }
 
-// refuseCommands reports blockingVersion only to the batch, because another command may destroy that version.
-func (d *Delegate) refuseCommands(blockingVersion uint64) {
-	for _, queued := range d.batch {
-		queued.Reply(queued.failedBallots.resolveReply(&SubmitReply{BlockingVersion: blockingVersion}))
-	}
-	for _, queued := range slices.Concat(d.deferred, d.environment.TakeCommands()) {
+func (d *Delegate) refuseCommands() {
+	for _, queued := range slices.Concat(d.batch, d.deferred, d.environment.TakeCommands()) {
 		queued.Reply(queued.failedBallots.resolveReply(nil))
 	}
 	d.batch, d.deferred, d.superseded, d.keepsTicket = nil, nil, nil, false

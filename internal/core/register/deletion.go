@@ -23,10 +23,13 @@ const (
 	deletionCount
 )
 
-// HasSecret reports whether the items of v must be kept. It includes a soft-deleted value.
-func (v *Value) HasSecret() bool { return v.IsReadable() || v.IsSoftDeleted() }
+// HasSecret reports whether the items of v must be kept. It includes a soft-deleted value, and no lost one.
+func (v *Value) HasSecret() bool { return !v.IsErased() && !v.IsLost }
 
-// IsReadable reports whether reads and listings return the secret of v.
+// IsErased reports whether v was never written, or is deleted and cannot be restored.
+func (v *Value) IsErased() bool { return !v.IsReadable() && !v.IsSoftDeleted() }
+
+// IsReadable reports whether v is written and not deleted. Listings then show it, and reads return it unless it is lost.
 func (v *Value) IsReadable() bool { return v.Version != 0 && v.DeletedAt == 0 }
 
 // IsSoftDeleted reports whether v is deleted and can be restored.
@@ -42,6 +45,9 @@ func (s *State) applyDelete(command *Command) {
 			}
 		}
 	})
+	if s.IsErased() {
+		s.restartPinnedRetention(command.getRetentionStart())
+	}
 	// A backup may still hold a named version that the register no longer retains.
 	for _, version := range command.Versions {
 		if !isSoft && version <= s.Version {
@@ -85,14 +91,27 @@ func (s *State) applyExpiry(command *Command) {
 	if command.IssuedAt < command.RetainedUntil {
 		return
 	}
-	isDue := func(v RetainedVersion) bool { return v.ExpiresAt <= command.RetainedUntil }
-	s.setRetained(slices.DeleteFunc(slices.Clone(s.Retained), isDue))
+	var kept []RetainedVersion
+	for _, version := range s.Retained {
+		switch isPinned := s.IsPinned(&version); {
+		case version.ExpiresAt > command.RetainedUntil, isPinned && s.IsLost:
+			kept = append(kept, version)
+		case isPinned:
+			// The ballot of each expiry checks the latest version again.
+			version.ExpiresAt = command.RetainedUntil + recheckInterval
+			kept = append(kept, version)
+		default:
+			s.Predecessors.addEvicted(&version)
+		}
+	}
+	s.Retained = kept
 	s.updateVersions(func(v *Value) {
 		isSelected := v != &s.Value || v.Version == command.ExpectedVersion && v.RetainedUntil == command.RetainedUntil
 		if isSelected && v.IsSoftDeleted() && v.RetainedUntil <= command.RetainedUntil {
 			v.Deletion, v.RetainedUntil = DeletionErased, 0
 		}
 	})
+	s.removeEndedPredecessors()
 }
 
 // NewExpiry returns the [CommandExpire] of the soft deletion of v. now is the issuer's wall clock.
@@ -103,13 +122,13 @@ func (v *Value) NewExpiry(now Timestamp) Command {
 // FindNextExpiry returns the earliest time at which a [CommandExpire] erases a write of s.
 func (s *State) FindNextExpiry() (dueAt Timestamp, isFound bool) {
 	dueAt = math.MaxUint64
-	for value := range s.AllWrites() {
+	for value := range s.AllVersions() {
 		if value.IsSoftDeleted() {
 			dueAt, isFound = min(dueAt, value.RetainedUntil), true
 		}
 	}
 	for index := range s.Retained {
-		if version := &s.Retained[index]; version.HasSecret() {
+		if version := &s.Retained[index]; !version.IsErased() && (!s.IsLost || !s.IsPinned(version)) {
 			dueAt, isFound = min(dueAt, version.ExpiresAt), true
 		}
 	}

@@ -5,7 +5,7 @@ import "github.com/wayward-custody/sharevault/internal/core/codec"
 // extensionFlags tells which of the fields that record format 9 adds to a [Value] are encoded. A value without any
 // has the encoding of format 8, which keeps its signature valid. No decoding may therefore fill in such a field.
 type extensionFlags struct {
-	hasPutTime, hasSplitTime, hasRevision, hasChangeID, hasRollback bool
+	hasPutTime, hasSplitTime, hasRevision, hasChangeID, hasRollback, isLost bool
 }
 
 func (v *Value) getExtensionFlags() extensionFlags {
@@ -14,13 +14,14 @@ func (v *Value) getExtensionFlags() extensionFlags {
 		hasPutTime: v.PutAt != 0, hasSplitTime: v.SplitAt != 0, hasRevision: hasRevision,
 		// After a put, the write ID implies the change ID.
 		hasChangeID: hasRevision && v.Revision.ChangeID != getTag(v.GetPayloadWriteID()),
-		hasRollback: v.Rollback != Rollback{},
+		hasRollback: v.Rollback != Rollback{}, isLost: v.IsLost,
 	}
 }
 
 // codeExtension must follow the write IDs of v. flags is the result of getExtensionFlags before a decoding.
 func (v *Value) codeExtension(c *codec.Codec, flags extensionFlags) {
-	c.Flags(&flags.hasPutTime, &flags.hasSplitTime, &flags.hasRevision, &flags.hasChangeID, &flags.hasRollback)
+	c.Flags(&flags.hasPutTime, &flags.hasSplitTime, &flags.hasRevision, &flags.hasChangeID, &flags.hasRollback, &v.IsLost)
+	flags.isLost = v.IsLost
 	if flags.hasPutTime {
 		codec.Uint(c, &v.PutAt)
 	}

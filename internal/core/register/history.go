@@ -43,9 +43,10 @@ type History struct {
 	// DestroyedVersion is the highest version that a destroy or a purge has named. It never falls.
 	DestroyedVersion uint64
 	// DestroyedAt is the voters' time of the last destroy or purge under record format 9 and above, or 0.
-	DestroyedAt Timestamp
-	Settings    Settings
-	Puts        PutHistory
+	DestroyedAt  Timestamp
+	Settings     Settings
+	Puts         PutHistory
+	Predecessors Predecessors
 }
 
 // Code implements [codec.Message].
@@ -53,7 +54,7 @@ func (h *History) Code(c *codec.Codec) {
 	hasDestroyedVersion, hasSettings := h.DestroyedVersion != 0, h.Settings != Settings{}
 	hasDestroyTime := h.DestroyedAt != 0 // Format 8 has no third flag.
 	hasPuts := h.Puts != PutHistory{}
-	c.Flags(&hasDestroyedVersion, &hasSettings, &hasDestroyTime, &hasPuts)
+	c.Flags(&hasDestroyedVersion, &hasSettings, &hasDestroyTime, &hasPuts, &h.Predecessors.IsRecorded)
 	codec.List(c, &h.Retained, (*RetainedVersion).Code)
 	c.Require(len(h.Retained) <= MaxVersionCount)
 	codec.Uint(c, &h.LatestSince)
@@ -69,10 +70,14 @@ func (h *History) Code(c *codec.Codec) {
 	if hasPuts {
 		h.Puts.Code(c)
 	}
+	if h.Predecessors.IsRecorded {
+		h.Predecessors.Code(c)
+	}
 }
 
 func (h *History) isEqual(other *History) bool {
-	return h.hasEqualScalars(other) && slices.Equal(h.Retained, other.Retained)
+	return h.hasEqualScalars(other) && slices.Equal(h.Retained, other.Retained) &&
+		h.Predecessors.isEqual(&other.Predecessors)
 }
 
 // isLogicallyEqual reports whether h and other differ at most by refreshes and changes of locations.
@@ -111,7 +116,8 @@ func (s *State) AllVersions() iter.Seq[*Value] {
 	}
 }
 
-// AllWrites iterates over the versions of s whose items must be kept, from the latest.
+// AllWrites iterates over the versions of s whose items must be kept, from the latest. A chosen state needs
+// no other write. It has one for each version.
 func (s *State) AllWrites() iter.Seq[*Value] {
 	return func(yield func(*Value) bool) {
 		for value := range s.AllVersions() {
@@ -172,10 +178,10 @@ func (s *State) AllSuccessors(writeID sharing.WriteID, version uint64) iter.Seq[
 	}
 }
 
-// updateVersions calls update with each version of s, and leaves the copies of s unchanged.
+// updateVersions calls update with each of [State.AllNamedVersions], and leaves the copies of s unchanged.
 func (s *State) updateVersions(update func(*Value)) {
-	s.Retained = slices.Clone(s.Retained)
-	for value := range s.AllVersions() {
+	s.Retained, s.Predecessors.Evicted = slices.Clone(s.Retained), slices.Clone(s.Predecessors.Evicted)
+	for value := range s.AllNamedVersions() {
 		update(value)
 	}
 }
@@ -208,32 +214,38 @@ func (s *State) applyPut(command *Command) {
 	if command.isConditional() {
 		s.CheckedVersion = s.Version
 	}
-	limit := uint64(s.Settings.GetVersionLimit(command.Policy))
-	if limit == 1 {
-		s.Retained = nil
-		return
-	}
+	s.restartPinnedRetention(command.getRetentionStart())
+	s.Predecessors.startPut(previous.Version)
 	candidates := make([]RetainedVersion, 0, len(s.Retained)+1)
 	if previous.Version != 0 && previous.Deletion != DeletionPurged {
-		previous.CheckedVersion, previous.CustomMetadata = 0, ""
-		previous.Revision, previous.Rollback = Revision{}, Rollback{}
-		candidates = append(candidates, RetainedVersion{
-			Value: previous, ReplacedAt: now,
-			ExpiresAt: command.getRetentionStart() + cmp.Or(command.Policy.Retention, DefaultRetention),
-			// A version without PutAt precedes the upgrade, and counts as stable.
-			IsStable: now > previous.PutAt+minStableTime,
-		})
+		expiresAt := command.getRetentionStart() + cmp.Or(command.Policy.Retention, DefaultRetention)
+		candidates = append(candidates, previous.newRetainedVersion(now, expiresAt))
 	}
 	candidates = append(candidates, s.Retained...)
-	stableIndex := slices.IndexFunc(candidates, func(v RetainedVersion) bool { return v.IsStable && v.HasSecret() })
+	limit := uint64(s.Settings.GetVersionLimit(command.Policy))
+	stableIndex := slices.IndexFunc(candidates, func(v RetainedVersion) bool { return limit > 1 && v.IsStable && v.HasSecret() })
 	kept := candidates[:0]
 	for index, candidate := range candidates {
+		switch {
 		// The length matters only for a state with repeated versions, which no honest client proposes.
-		if (s.Version-candidate.Version < limit || index == stableIndex) && len(kept) < MaxVersionCount {
+		case (s.Version-candidate.Version < limit || index == stableIndex) && len(kept) < MaxVersionCount:
 			kept = append(kept, candidate)
+		// A put of the same ballot is acknowledged only together with this one, so it is no fallback.
+		case command.firstBatchVersion == 0 || candidate.Version < command.firstBatchVersion:
+			s.Predecessors.addEvicted(&candidate)
 		}
 	}
 	s.setRetained(kept)
+}
+
+// newRetainedVersion returns v, the latest version, as one that a put has replaced at replacedAt.
+func (v *Value) newRetainedVersion(replacedAt, expiresAt Timestamp) RetainedVersion {
+	// A version without PutAt precedes the upgrade, and counts as stable.
+	version := RetainedVersion{
+		Value: *v, ReplacedAt: replacedAt, ExpiresAt: expiresAt, IsStable: replacedAt > v.PutAt+minStableTime,
+	}
+	version.CheckedVersion, version.CustomMetadata, version.Revision, version.Rollback = 0, "", Revision{}, Rollback{}
+	return version
 }
 
 // setRetained stores nil for no versions, as a decoding does.

@@ -70,7 +70,9 @@ func (f *historyFixture) expectWrites(expected ...uint64) {
 
 func TestPutKeepsTheVersionLimit(t *testing.T) {
 	newHistoryFixture(t, 0, 3).expectWrites(3)
-	require.Equal(t, History{Puts: PutHistory{AbsentUntil: 1001 * testSecond}}, newHistoryFixture(t, 1, 3).History)
+	history := newHistoryFixture(t, 1, 3).History
+	history.Predecessors = Predecessors{} // No ballot has ended them.
+	require.Equal(t, History{Puts: PutHistory{AbsentUntil: 1001 * testSecond}}, history)
 	newHistoryFixture(t, 3, 5).expectWrites(5, 4, 3)
 	f := newHistoryFixture(t, 3, 3)
 	evicted, kept := *f.FindVersion(1), *f.FindVersion(2)
@@ -133,7 +135,10 @@ func TestDeletionsSelectVersions(t *testing.T) {
 	f.applyDelete(DeletionPurged)
 	f.applyPuts(1)
 	absence := PutHistory{AbsentSince: f.now - 3*testSecond, AbsentUntil: f.now}
-	require.Equal(t, History{DestroyedVersion: 5, DestroyedAt: f.now - testSecond, Puts: absence}, f.History)
+	require.Equal(t, History{
+		DestroyedVersion: 5, DestroyedAt: f.now - testSecond, Puts: absence,
+		Predecessors: Predecessors{IsRecorded: true, FirstUnfinishedVersion: 6},
+	}, f.History)
 	require.Equal(t, f.now, f.GetLastPutTime())
 	require.Empty(t, f.CustomMetadata)
 }

@@ -102,6 +102,8 @@ type itemCheck struct {
 	reports     [placement.StripeCount]stripeReports
 	// pending holds, by stripe, the members whose reply is outstanding.
 	pending [placement.StripeCount]placement.MemberSet
+	// needsEveryReply is true if 8 shares of any two stripes do not suffice.
+	needsEveryReply bool
 }
 
 func newItemCheck(environment Environment, clusterMap *placement.Map, name sharing.WriteName, locations *Locations) *itemCheck {
@@ -144,20 +146,24 @@ func (c *itemCheck) handleReply(node placement.NodeID, request *ItemCheckRequest
 	return true
 }
 
-// awaitsReply reports whether an available member has yet to answer for a stripe that is not decodable.
+// awaitsReply reports whether an available member has yet to answer for a stripe that is not decodable, or
+// for any stripe of a write that is not verified.
 func (c *itemCheck) awaitsReply() bool {
+	hasPendingMember := false
 	for stripe, pending := range c.pending {
-		if pending != 0 && !isDecodable(stripe, c.reports[stripe].getSlots()) &&
-			pending&getAvailableMembers(c.environment, c.locations[stripe].GetHolder()) != 0 {
+		if pending == 0 || pending&getAvailableMembers(c.environment, c.locations[stripe].GetHolder()) == 0 {
+			continue
+		}
+		if hasPendingMember = true; !isDecodable(stripe, c.reports[stripe].getSlots()) {
 			return true
 		}
 	}
-	return false
+	return hasPendingMember && (c.needsEveryReply || !c.isVerified())
 }
 
-// isPending ends the wait for an overdue holder if the other replies permit a decision. c may be nil.
+// isPending ends the wait for an overdue holder if the other replies permit a decision.
 func (c *itemCheck) isPending() bool {
-	return c != nil && c.awaitsReply() && (!c.isOverdue() || !c.isRecoverable() && !c.hasLostStripe())
+	return c.awaitsReply() && (!c.isOverdue() || !c.isVerified() && !c.hasLostStripe())
 }
 
 func (c *itemCheck) isOverdue() bool {
@@ -173,23 +179,69 @@ func (c *itemCheck) isRecoverable() bool {
 	return shareCount >= placement.ShareThreshold
 }
 
+// isVerified reports whether the items give enough shares for a read, even if one member of each group lies.
+func (c *itemCheck) isVerified() bool {
+	shareCount := 0
+	for stripe := range c.reports {
+		shareCount += c.reports[stripe].countVerifiedShares(stripe)
+	}
+	return shareCount >= placement.ShareThreshold
+}
+
+// isVerifiedApartFrom is isVerified for the items that no node erases if it commits successor.
+func (c *itemCheck) isVerifiedApartFrom(successor *itemCheck) bool {
+	shareCount := 0
+	for stripe, reports := range c.reports {
+		if successor.countPossibleShares(stripe) == placement.SharesPerStripe {
+			continue
+		}
+		successorSlots := successor.reports[stripe].getSlots()
+		for member := range reports {
+			reports[member].Slots &^= successorSlots
+		}
+		shareCount += reports.countVerifiedShares(stripe)
+	}
+	return shareCount >= placement.ShareThreshold
+}
+
 // isUnrecoverable reports whether the shares are too few even if each member without a report has an item.
 func (c *itemCheck) isUnrecoverable() bool {
 	shareCount := 0
 	for stripe := range c.reports {
-		slots, unreportedCount := c.reports[stripe].getSlots(), 0
-		for _, report := range c.reports[stripe] {
-			if report.Epoch.IsZero() {
-				unreportedCount++
-			}
-		}
-		if group := c.locations[stripe].GetHolder(); unreportedCount == 0 || c.clusterMap.HasGroup(group) && c.clusterMap.IsRemoved(group) {
-			shareCount += CountShares(stripe, slots)
-		} else {
-			shareCount += min(slots.Count()+unreportedCount, placement.SharesPerStripe)
-		}
+		shareCount += c.countPossibleShares(stripe)
 	}
 	return shareCount < placement.ShareThreshold
+}
+
+// countPossibleShares returns an upper bound on the shares that the holders of stripe can supply.
+func (c *itemCheck) countPossibleShares(stripe int) int {
+	slots, unreportedCount := c.reports[stripe].getSlots(), 0
+	for _, report := range c.reports[stripe] {
+		if report.Epoch.IsZero() {
+			unreportedCount++
+		}
+	}
+	if group := c.locations[stripe].GetHolder(); unreportedCount == 0 || c.clusterMap.HasGroup(group) && c.clusterMap.IsRemoved(group) {
+		return CountShares(stripe, slots)
+	}
+	return min(slots.Count()+unreportedCount, placement.SharesPerStripe)
+}
+
+// countVerifiedShares returns the fewest shares of stripe that a read obtains if one report is false.
+func (r *stripeReports) countVerifiedShares(stripe int) int {
+	var reported, repeated sharing.SlotSet
+	for member := range r {
+		slots := r[member].Slots
+		reported, repeated = reported|slots, repeated|reported&slots
+	}
+	if reported == sharing.AllSlots {
+		return placement.SharesPerStripe // Any 6 slots are decodable.
+	}
+	shareCount := CountShares(stripe, reported)
+	for slot := range (reported &^ repeated).All() {
+		shareCount = min(shareCount, CountShares(stripe, reported&^sharing.SlotSet(0).Add(slot)))
+	}
+	return shareCount
 }
 
 // CountShares returns the number of shares that a read obtains from slots of stripe.

@@ -88,29 +88,14 @@ func TestLaterBallotOmitsAnUnchosenWriteWithoutItems(t *testing.T) {
 }
 
 func TestLaterBallotKeepsAChosenWriteWithoutItems(t *testing.T) {
-	for _, replacesSecret := range []bool{false, true} {
-		w := startLateWrite(t)
-		w.deliverAccepts(1)
-		for member := range placement.AllMembers.All() {
-			// The first write quorum of promises omits this group.
-			w.serveRequest(placement.NodeID{Group: w.layout.Primaries[3], Member: member}, w.accept)
-		}
-		w.loseStripes(placement.StripeCount)
-		if !replacesSecret {
-			w.updateRecords(func(record *Record) { record.Committed.State.DeletedAt = 1 }, 0, 1, 2, 3)
-		}
-		proposer := NewProposer(w, w.clusterMap, scenarioPath, 0, func() []Command { return []Command{{Kind: CommandFence}} })
-		w.runOperation(proposer)
-		require.Empty(t, proposer.lostWrites, "replacesSecret is %t", replacesSecret)
-		require.Equal(t, w.command.WriteID, proposer.reported.adopted.State.WriteID, "replacesSecret is %t", replacesSecret)
-		if result := proposer.GetResult(); replacesSecret {
-			require.Zero(t, result.Proposal)
-			w.expectUnresolvedWrite(t, &w.accept.Proposal)
-		} else {
-			require.True(t, result.IsChosen)
-			require.Equal(t, w.command.WriteID, result.Proposal.State.WriteID)
-		}
+	w := startLateWrite(t)
+	w.deliverAccepts(1)
+	for member := range placement.AllMembers.All() {
+		// The first write quorum of promises omits this group.
+		w.serveRequest(placement.NodeID{Group: w.layout.Primaries[3], Member: member}, w.accept)
 	}
+	w.loseStripes(placement.StripeCount)
+	w.expectLostPut(t, 2)
 }
 
 func TestReaderWritesBackOnlyAReadableWrite(t *testing.T) {
@@ -150,7 +135,6 @@ func TestLearnerNeedsAWriteQuorumOrWitnesses(t *testing.T) {
 func (w *lateWrite) copyProposal(groups ...placement.GroupID) {
 	for _, group := range groups {
 		donated := w.records[w.layout.GetNode(0, 0)]
-		donated.AttributeToDonor(w.layout.Primaries[0], group)
 		for member := range placement.AllMembers.All() {
 			node := placement.NodeID{Group: group, Member: member}
 			record := w.records[node]
@@ -160,7 +144,7 @@ func (w *lateWrite) copyProposal(groups ...placement.GroupID) {
 	}
 }
 
-func TestLaterBallotOmitsACopyOnlyOfAnUnrecoverableRefresh(t *testing.T) {
+func TestLaterBallotKeepsThePredecessorOfAnUnrecoverableCopy(t *testing.T) {
 	for lostCount, isRecoverable := range []bool{true, true, true, false, false} {
 		for copyCount := 1; copyCount < placement.StripeCount; copyCount++ {
 			refresh, put := startLateRefresh(t, false), startLateWrite(t)
@@ -168,22 +152,21 @@ func TestLaterBallotOmitsACopyOnlyOfAnUnrecoverableRefresh(t *testing.T) {
 				w.deliverAccepts(1)
 				w.loseStripes(lostCount)
 				w.copyProposal(w.layout.Primaries[placement.StripeCount-copyCount:]...)
-				result := w.runBallot(Command{Kind: CommandFence})
-				require.Equal(t, isRecoverable || w == refresh, result.IsChosen, "%d lost stripes, %d copies", lostCount, copyCount)
-				require.Equal(t, isRecoverable, result.Proposal.State.HasWrite(w.command.WriteID))
+				state := w.commitState(t, Command{Kind: CommandFence})
+				require.Equal(t, isRecoverable, state.HasWrite(w.command.WriteID), "%d lost stripes, %d copies", lostCount, copyCount)
 			}
 			if isRecoverable {
 				put.expectSecret(t, "the read", "second")
 			} else {
-				refresh.expectFirstVersion(t)
-				put.expectUnresolvedWrite(t, &put.accept.Proposal)
+				refresh.expectSecret(t, "the read", "first")
+				put.expectLostPut(t, 2)
 			}
 		}
 	}
 }
 
 // The last two groups may have voted before a rollback, and a read may have returned the write.
-func TestLaterBallotWaitsForTheHoldersOfACopiedWrite(t *testing.T) {
+func TestLaterBallotKeepsACopiedWriteWhoseHoldersAreSilent(t *testing.T) {
 	w := startLateWrite(t)
 	w.deliverAccepts(1)
 	w.loseStripes(2)
@@ -191,75 +174,8 @@ func TestLaterBallotWaitsForTheHoldersOfACopiedWrite(t *testing.T) {
 	w.isLost = func(node placement.NodeID, request protocol.Request) bool {
 		return node.Group == w.layout.Primaries[1] && request.GetType() == protocol.TypeCheckItem
 	}
-	require.False(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
+	require.Len(t, listWriteIDs(w.commitState(t, Command{Kind: CommandFence})), 2)
 	w.isLost = nil
 	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
 	w.expectSecret(t, "the read", "second")
-}
-
-func TestLaterBallotOmitsACopyAndAdoptsTheProposalThatItDisplaced(t *testing.T) {
-	w := startLateRefresh(t, false)
-	earlier := w.records[w.layout.GetNode(0, 0)].Committed
-	earlier.Ballot.Proposer++
-	earlier.State.Fence++
-	for node, record := range w.records {
-		record.Merge(&Record{Accepted: &earlier})
-		w.records[node] = record
-	}
-	w.loseStripes(3)
-	w.deliverAccepts(placement.StripeCount)
-	w.copyProposal(w.layout.Primaries[1:]...)
-	result := w.runBallot(Command{Kind: CommandFence})
-	require.True(t, result.IsChosen)
-	require.Equal(t, earlier.State, result.Proposal.State)
-	w.expectSecret(t, "the read", "first")
-}
-
-// The fallback must reach each vote outside the source group, in any order of donors and through a second copy.
-func TestFallbackIsTheHighestVoteOutsideTheSourceGroup(t *testing.T) {
-	const groupCount, timeCount = 3, 4
-	for combination := range timeCount * timeCount * timeCount {
-		times := [groupCount]Timestamp{Timestamp(combination % timeCount), Timestamp(combination / timeCount % timeCount), Timestamp(combination / timeCount / timeCount)}
-		var record, secondCopy Record
-		for group, ballotTime := range times {
-			if ballotTime != 0 {
-				record.Merge(&Record{Accepted: &Proposal{Ballot: Ballot{Time: ballotTime}}, SourceGroup: new(placement.GroupID(group))})
-			}
-		}
-		secondCopy.Merge(&record)
-		require.Equal(t, record, secondCopy, "ballot times %v", times)
-		require.False(t, secondCopy.Merge(&record), "ballot times %v", times)
-		sorted := slices.Sorted(slices.Values(times[:]))
-		require.Equal(t, sorted[2], record.GetLatest().Ballot.Time, "ballot times %v", times)
-		if sorted[1] == sorted[2] {
-			require.Nil(t, record.GetFallback(), "ballot times %v", times)
-			continue
-		}
-		require.Equal(t, sorted[1], record.GetFallback().Ballot.Time, "ballot times %v", times)
-		record.Learn(record.GetFallback())
-		require.Nil(t, record.Displaced, "ballot times %v", times)
-	}
-}
-
-func TestFalseVoteOfASecondGroupCommitsNoCopyWithoutItems(t *testing.T) {
-	w := startLateWrite(t)
-	w.loseStripes(3)
-	w.deliverAccepts(placement.StripeCount)
-	w.copyProposal(w.layout.Primaries[2:]...)
-	w.updateRecords(func(record *Record) { record.MergeProposal(&w.accept.Proposal, &w.layout.Primaries[1]) }, 2, 3)
-	w.expectUnresolvedWrite(t, &w.accept.Proposal)
-}
-
-// The silent holders may have 4 of the 8 shares, and the dealer may have committed the refresh.
-func TestLaterBallotWaitsForTheHoldersOfACopiedRefresh(t *testing.T) {
-	w := startLateRefresh(t, false)
-	w.deliverAccepts(1)
-	w.loseStripes(2)
-	w.copyProposal(w.layout.Primaries[2:]...)
-	w.isLost = func(node placement.NodeID, request protocol.Request) bool {
-		return node.Group == w.layout.Primaries[1] && request.GetType() == protocol.TypeCheckItem
-	}
-	require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal)
-	w.isLost = nil
-	require.True(t, w.runBallot(Command{Kind: CommandFence}).Proposal.State.HasWrite(w.command.WriteID))
 }

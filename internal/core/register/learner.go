@@ -103,7 +103,8 @@ func (l *Learner) ListUnverifiedWrites(chosen *Proposal, committed *State) (writ
 			return isWitnessed(c.committers) && c.proposal.State.HasWrite(value.WriteID)
 		})
 		isUnfinishedRefresh := value.RefreshedAt != 0 && !committed.HasWrite(value.WriteID)
-		if !isWitnessedWrite && (value == &chosen.State.Value || isUnfinishedRefresh) {
+		endsPredecessors := value == &chosen.State.Value && !chosen.State.Predecessors.IsUnverified
+		if !isWitnessedWrite && (endsPredecessors || isUnfinishedRefresh) {
 			writes = append(writes, value)
 		}
 	}

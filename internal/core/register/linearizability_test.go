@@ -119,13 +119,13 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 	switch request := request.(type) {
 	case *StoreRequest:
 		c.items[node] = append(c.items[node], request.Item)
-		vote := &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Certificate: []byte{1}, FallbackCertificate: []byte{1}}
+		vote := &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Certificate: []byte{1}}
 		new(record).ReportProposals(vote)
 		return vote
 	case *PrepareRequest:
 		vote := &Vote{
 			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot),
-			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1}, FallbackCertificate: []byte{1},
+			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1},
 		}
 		new(record).ReportProposals(vote)
 		return vote
@@ -145,7 +145,12 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 		if isPrimary && request.ItemEpochs.IsOutdated(stripe, voter.Epoch) {
 			return &Vote{Voter: voter, IsReady: true}
 		}
-		return &Vote{Voter: voter, IsReady: true, IsGranted: retraction.AcceptProposal(&record, request)}
+		isGranted := retraction.AcceptProposal(&record, request)
+		vote := &Vote{Voter: voter, IsReady: true, IsGranted: isGranted, RevokesWrite: record.RevokesWriteOf(request)}
+		if request.IsChosen {
+			vote.Floor = record.GetFloor()
+		}
+		return vote
 	case *WithdrawNotice:
 		if request.IsRetraction {
 			retraction.RetractBallot(request.Ballot)

@@ -40,22 +40,13 @@ func (w *lateWrite) replaceLostGroups(stripes ...int) {
 	w.isCutOff = func(node placement.NodeID) bool { return changed.IsRemoved(node.Group) }
 }
 
-func (w *lateWrite) expectRefusalUntilAPut(t *testing.T) {
-	t.Helper()
-	require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal)
-	result := w.runRead()
-	require.False(t, result.IsAnswered, "the secret is %q", result.Secret)
-	require.Equal(t, Outcome{StatusApplied, 3}, w.writeSecret(t, makeCheckAndSet(9, 2), "third"))
-	w.expectSecret(t, "the read after the put", "third")
-}
-
 // Only the first group has a vote, as if no other had accepted the put.
 func TestPutThatWasReadIsNotOmittedAfterTheLossOfARegion(t *testing.T) {
 	w := startLateWrite(t)
 	w.readUncommittedWrite(t)
 	w.replaceLostGroups(1, 2)
 	w.restartGroups(1, 2)
-	w.expectRefusalUntilAPut(t)
+	w.expectLostPut(t, 2)
 }
 
 // The final records are also those of a put that one group has accepted, after two groups have restarted.
@@ -64,7 +55,7 @@ func TestPutThatWasReadIsNotOmittedAfterTwoSimultaneousRollbacks(t *testing.T) {
 	snapshot := w.readUncommittedWrite(t)
 	w.updateRecords(func(record *Record) { *record = snapshot }, 1, 2)
 	w.restartGroups(1, 2)
-	w.expectRefusalUntilAPut(t)
+	w.expectLostPut(t, 2)
 }
 
 // Three groups accept a put, and any groups a later one. Neither has items. Pairs of groups then return together
@@ -74,7 +65,7 @@ func TestNoBallotRevertsAPutOfAWriteQuorumAfterSimultaneousRollbacks(t *testing.
 	for seed := range uint64(seedCount) {
 		w, random := startLateWrite(t), rand.New(rand.NewPCG(seed, 0))
 		w.updateRecords(func(record *Record) { record.Promises = nil }, 0, 1, 2, 3)
-		var history voteHistory
+		var history [placement.StripeCount][]Record
 		takeSnapshots := func() {
 			for stripe := range history {
 				history[stripe] = append(history[stripe], w.records[w.layout.GetNode(stripe, 0)])
@@ -95,6 +86,7 @@ func TestNoBallotRevertsAPutOfAWriteQuorumAfterSimultaneousRollbacks(t *testing.
 			}
 			w.restartGroups(stripes...)
 		}
-		require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal, "seed %d", seed)
+		state := w.commitState(t, Command{Kind: CommandFence})
+		require.True(t, state.IsLost && state.HasWrite(makePut(1, 0).WriteID), "seed %d", seed)
 	}
 }

@@ -1,9 +1,9 @@
 package register
 
 import (
-	"time"
-
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -90,17 +90,11 @@ type Vote struct {
 	Certificate []byte
 	// Origin is the one with which Latest was accepted, if any.
 	Origin *Origin
-	// Fallback is set if Latest is only a copy. It is the voter's [Record.Displaced], or else its
-	// committed proposal. FallbackCertificate is to it what Certificate is to Latest.
-	Fallback            *Proposal
-	FallbackCertificate []byte
-	// Committed is set if Latest is uncommitted, and the voter may have voted for nothing above Committed
-	// except Latest or Fallback. IsFallbackCopy is then true if Fallback too is only a copy.
-	Committed      *Proposal
-	IsFallbackCopy bool
-	// CommittedWriteID is set if Latest is uncommitted. It is zero if the committed value has no secret.
-	CommittedWriteID *sharing.WriteID
-	Progress         Progress
+	// Committed is set if Latest is uncommitted. It has only the ballot, the value and the history.
+	Committed *Proposal
+	// RevokesWrite is true in the reply to a chosen accept if the voter's committed state [State.RevokesWriteOf] it.
+	RevokesWrite bool
+	Progress     Progress
 	// WallTime is the voter's wall clock in a granted promise.
 	WallTime Timestamp
 }
@@ -110,21 +104,18 @@ func (v *Vote) Code(c *codec.Codec) {
 	v.Voter.Code(c)
 	v.Role.Code(c)
 	c.Bool(&v.IsReady)
-	c.Flags(&v.IsGranted, &v.IsAbstention)
+	c.Flags(&v.IsGranted, &v.IsAbstention, &v.RevokesWrite)
 	v.Floor.Code(c)
 	codec.Optional(c, &v.Latest, (*Proposal).Code)
 	c.Bytes(&v.Certificate)
 	codec.Optional(c, &v.Origin, (*Origin).Code)
-	if codec.Optional(c, &v.Fallback, (*Proposal).Code); v.Fallback != nil {
-		c.Bytes(&v.FallbackCertificate)
-	}
-	if codec.Optional(c, &v.Committed, (*Proposal).Code); v.Committed != nil {
-		c.Bool(&v.IsFallbackCopy)
-	}
-	codec.Optional(c, &v.CommittedWriteID, func(writeID *sharing.WriteID, c *codec.Codec) { c.Array(writeID[:]) })
+	codec.Optional(c, &v.Committed, (*Proposal).Code)
 	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)
 }
+
+// getCommitted returns the committed proposal of the sender of the promise v.
+func (v *Vote) getCommitted() *Proposal { return cmp.Or(v.Committed, v.Latest) }
 
 // PrepareRequest asks for a promise.
 type PrepareRequest struct {
@@ -396,7 +387,7 @@ func (m *ReadReply) AppendWriteIDs(writeIDs []sharing.WriteID, request *ReadRequ
 		return append(writeIDs, request.WriteID)
 	}
 	for _, value := range m.SelectValues(request) {
-		if value != nil && value.IsReadable() && !request.OmitsSecret && !slices.Contains(writeIDs, value.WriteID) {
+		if value != nil && value.IsReadable() && !value.IsLost && !request.OmitsSecret && !slices.Contains(writeIDs, value.WriteID) {
 			writeIDs = append(writeIDs, value.WriteID)
 		}
 	}

@@ -26,7 +26,14 @@ func listSampleMessages() []codec.Message {
 		&StoreRequest{PrepareRequest: prepare, Item: item},
 		&AcceptRequest{Path: "a/b", Proposal: proposal, Certificate: []byte{33}},
 		&Vote{Voter: voter, Role: Role{RangeVersion: 27, IsJoining: true}, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal, Certificate: []byte{34}, Progress: Progress{35, 36, 37}},
-		&Vote{Latest: &proposal, Fallback: &proposal, FallbackCertificate: []byte{38}, Committed: &proposal, IsFallbackCopy: true, CommittedWriteID: &proposal.State.WriteID},
+		&Vote{Latest: &proposal, Committed: &proposal, RevokesWrite: true},
+		&State{
+			Value: Value{Version: 3, IsLost: true}, Decisions: []Decision{{Tag: 44, IsUnverified: true}},
+			History: History{Predecessors: Predecessors{
+				IsRecorded: true, FirstUnfinishedVersion: 2, IsUnverified: true, Evicted: []RetainedVersion{{Value: value}},
+				Sources: []RefreshSource{{Version: 45, WriteID: writeID, RefreshedAt: 46, Locations: locations}},
+			}},
+		},
 		&Vote{IsGranted: true, IsAbstention: true},
 		&ReadReply{Role: Role{IsAbstaining: true}},
 		&Record{Path: "a/b", Unconfirmed: &proposal},
@@ -40,7 +47,7 @@ func listSampleMessages() []codec.Message {
 			Shares: []Share{{WriteID: writeID, Stripe: 3, Slot: 3, Data: []byte{29}}},
 			Sums:   []PaddedShare{{Share{WriteID: writeID, Data: []byte{42}}, []sharing.PadNonce{{43}}}}, LacksItem: true,
 		},
-		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, Origin: &proposal, IsInherited: true, SourceGroup: new(placement.GroupID(2)), Displaced: &Proposal{State: proposal.State, Signature: proposal.Signature}, DisplacedSource: new(placement.GroupID(3)), DiscardedBallot: ballot, DiscardedCopy: &GroupVote{Ballot: ballot, Group: 1}, Promises: []Ballot{ballot}, PinnedPromise: ballot},
+		&Record{Path: "a/b", Committed: proposal, Accepted: &proposal, Origin: &proposal, IsInherited: true, Promises: []Ballot{ballot}, PinnedPromise: ballot},
 	}
 }
 

@@ -41,9 +41,6 @@ func (p *Proposer) findOrigin(value *Value) (origin *Origin) {
 				considerOrigin(vote.Origin)
 				considerOrigin(&Origin{Proposal: *vote.Latest, Certificate: vote.Certificate})
 			}
-			if vote != nil && vote.Fallback != nil {
-				considerOrigin(&Origin{Proposal: *vote.Fallback, Certificate: vote.FallbackCertificate})
-			}
 		}
 	}
 	return origin

@@ -21,15 +21,13 @@ type Proposer struct {
 	commands    []Command
 	// isHeld delays the accept until a writer's items are durable.
 	isHeld bool
-	// check is the evidence of the items of the write to propose, and lostWrites holds those that failed it.
-	check      *itemCheck
-	lostWrites []sharing.WriteID
-	// retainedChecks holds the evidence of the other writes that the ballot would commit.
-	retainedChecks []*itemCheck
-	// commitQuery is nil until an adopted refresh has failed its check.
-	commitQuery *commitQuery
-	// unrecoverableWrites holds those of lostWrites that no further report could make readable.
-	unrecoverableWrites []sharing.WriteID
+	// checks holds every item check of the ballot, and verification those of its present state.
+	checks       []*itemCheck
+	verification verification
+	// lostWrites holds the writes of commands that have failed their check, and omittedWrites the adopted puts that have.
+	lostWrites, omittedWrites []sharing.WriteID
+	// awaitsAbsentVoters is true if the omission of a put may rely on voters that have not promised yet.
+	awaitsAbsentVoters bool
 	// grantedPromises holds the last promise of each voter, whether or not it counts.
 	grantedPromises [placement.StripeCount][placement.GroupSize]*Vote
 
@@ -56,10 +54,7 @@ type ProposerResult struct {
 	Floor Timestamp
 	// RoundTrip is that of a delegate to its nearest write quorum.
 	RoundTrip time.Duration
-	// BlockingVersion is nonzero if an unfinished refresh of that version has lost its items and cannot be
-	// omitted. Every ballot that keeps the version then fails. It needs the right to read the path.
-	BlockingVersion uint64
-	Proposal        Proposal
+	Proposal  Proposal
 	// Outcomes holds the outcome of each command in Proposal, once an accept is sent.
 	Outcomes []Outcome
 }
@@ -122,13 +117,7 @@ func (p *Proposer) Start() {
 func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Message) {
 	if request, isCheck := call.(*ItemCheckRequest); isCheck {
 		handleReply := func(check *itemCheck) bool { return check.handleReply(node, request, reply) }
-		if p.accepts == nil && (handleReply(p.check) || slices.ContainsFunc(p.retainedChecks, handleReply)) {
-			p.advanceBallot(false)
-		}
-		return
-	}
-	if _, isQuery := call.(*ReadRequest); isQuery {
-		if p.handleCommitReport(node, reply); p.accepts == nil {
+		if p.accepts == nil && slices.ContainsFunc(p.checks, handleReply) {
 			p.advanceBallot(false)
 		}
 		return
@@ -143,11 +132,11 @@ func (p *Proposer) HandleReply(node placement.NodeID, call Call, reply codec.Mes
 		return // The promise is late.
 	default:
 		vote = p.addPromise(node, vote)
-		if p.promises.handleVote(node, vote); len(p.lostWrites) > 0 {
+		if p.promises.handleVote(node, vote); len(p.omittedWrites) > 0 {
 			p.recountPromises()
 		}
 	}
-	p.advanceBallot(vote == nil || !vote.IsGranted || len(p.lostWrites) > 0)
+	p.advanceBallot(vote == nil || !vote.IsGranted || len(p.omittedWrites) > 0)
 }
 
 // observeVote records the progress in reply, and returns the vote that it casts in the layout.
@@ -172,13 +161,9 @@ func (p *Proposer) addPromise(node placement.NodeID, vote *Vote) *Vote {
 	if vote == nil || !vote.IsGranted || vote.IsAbstention {
 		return vote
 	}
-	if vote.Latest == nil || !p.prepare.Ballot.IsAbove(vote.Latest.Ballot) {
+	if vote.Latest == nil || !p.prepare.Ballot.IsAbove(vote.Latest.Ballot) ||
+		vote.Committed != nil && !vote.Latest.Ballot.IsAbove(vote.Committed.Ballot) {
 		return nil
-	}
-	for _, lower := range []*Proposal{vote.Fallback, vote.Committed} {
-		if lower != nil && !vote.Latest.Ballot.IsAbove(lower.Ballot) {
-			return nil
-		}
 	}
 	stripe, _ := p.layout.FindStripe(node.Group)
 	p.grantedPromises[stripe][node.Member] = vote
@@ -268,7 +253,7 @@ func (p *Proposer) sendAccept(state *State, outcomes []Outcome, epochs ItemEpoch
 	proposal.Sign(p.environment.GetAuthenticator(), p.prepare.Path)
 	p.result.Proposal, p.result.Outcomes = proposal, outcomes
 	p.origin = p.findOrigin(&state.Value)
-	request := &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, Origin: p.origin, ItemEpochs: p.addRetainedEpochs(epochs)}
+	request := &AcceptRequest{Path: p.prepare.Path, Proposal: proposal, Origin: p.origin, ItemEpochs: epochs}
 	p.accepts = newRound(p.environment, p.layout, request)
 	p.accepts.askNearestQuorum(p.needsAllGroups(), false)
 }

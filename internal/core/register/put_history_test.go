@@ -26,7 +26,7 @@ func TestPutAppliesNoOlderPolicyThanAnEarlierPut(t *testing.T) {
 func TestAbsenceOutlivesEvictionsAndPurges(t *testing.T) {
 	f := newHistoryFixture(t, 1, 1)
 	firstPutAt := f.now
-	require.Zero(t, f.History, "a path with one put stores no history")
+	require.Zero(t, f.Puts, "a path with one put stores no history of puts")
 	f.applyPuts(2)
 	f.applyDelete(DeletionPurged)
 	require.Equal(t, PutHistory{AbsentUntil: firstPutAt}, f.Puts)

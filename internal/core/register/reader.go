@@ -75,6 +75,8 @@ type ReaderResult struct {
 	// UnreadableVersion is nonzero if a refused read established the selected version, but lacked its shares
 	// although a promise quorum answered. That includes an unfinished write whose shares are lost.
 	UnreadableVersion uint64
+	// IsLost is true if the read was refused at once, because UnreadableVersion is marked as lost.
+	IsLost bool
 	// UnreadableValue is the value of UnreadableVersion, if that is nonzero.
 	UnreadableValue *Value
 	// UnreadableState is the State of UnreadableValue.
@@ -284,7 +286,14 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 			continue
 		}
 		needsShares := c.selected.IsReadable() || r.IncludesSoftDeleted && c.selected.IsSoftDeleted()
-		if !needsShares || r.evidence.selection.OmitsSecret || r.combineShares(c.selected) {
+		needsShares = needsShares && !r.evidence.selection.OmitsSecret
+		if needsShares && c.selected.IsLost {
+			r.setUnreadable(c)
+			r.result.IsLost = true
+			r.Abort()
+			return nil
+		}
+		if !needsShares || r.combineShares(c.selected) {
 			r.result.IsAnswered, r.result.Value, r.result.UnreadableVersion = true, *c.selected, 0
 			r.result.Revision, r.result.State = c.value.Revision, c.getState()
 			r.Abort()
@@ -299,10 +308,14 @@ func (r *Reader) finishOrFindTarget() (target *candidate) {
 		unreadable = r.evidence.findUnrecoverableCandidate()
 	}
 	if unreadable != nil && r.layout.IsPromiseQuorum(r.evidence.answered) {
-		r.result.UnreadableVersion, r.result.UnreadableValue = unreadable.selected.Version, unreadable.selected
-		r.result.Revision, r.result.UnreadableState = unreadable.value.Revision, unreadable.getState()
+		r.setUnreadable(unreadable)
 	}
 	return target
+}
+
+func (r *Reader) setUnreadable(c *candidate) {
+	r.result.UnreadableVersion, r.result.UnreadableValue = c.selected.Version, c.selected
+	r.result.Revision, r.result.UnreadableState = c.value.Revision, c.getState()
 }
 
 func (r *Reader) combineShares(value *Value) bool {
@@ -381,6 +394,8 @@ func (r *Reader) escalateRead(now time.Duration) {
 		}
 		if needsVotes {
 			r.resolveBallots()
+		} else if target != nil && !isWitnessed(target.committers) && r.layout.IsWriteQuorum(r.evidence.answered) {
+			r.requestBallot() // The unfinished write may have lost its items.
 		}
 	}
 	r.resetTimer()
@@ -395,6 +410,11 @@ func (r *Reader) resolveBallots() {
 		}
 		r.startWriteBacks(c)
 	}
+	r.requestBallot()
+}
+
+// requestBallot has a delegate run a ballot, once the earlier polls have failed.
+func (r *Reader) requestBallot() {
 	if r.escalationCount <= resolvePollCount {
 		return
 	}

@@ -1,11 +1,9 @@
 package register
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
-	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
 // maxPromiseCount bounds [Record.Promises].
@@ -25,23 +23,6 @@ type Record struct {
 	// It is then reported to proposers but is no vote: this acceptor may have
 	// promised a higher ballot before it received the proposal.
 	IsInherited bool
-	// SourceGroup is set if Accepted is a copy from another group, and neither this acceptor nor a
-	// donor has shown a vote for it outside SourceGroup. A write quorum can then have accepted it only
-	// if two groups have lost their votes.
-	SourceGroup *placement.GroupID
-	// Displaced is nil, or the highest proposal between Committed and such a copy that may have a
-	// vote outside SourceGroup. It may be chosen, so a ballot that omits the copy must find it.
-	Displaced *Proposal
-	// DisplacedSource is nil, or the only group that has shown a vote for Displaced. It differs from SourceGroup.
-	DisplacedSource *placement.GroupID
-	// DiscardedBallot is zero, or an upper bound on the ballots above Committed for which this acceptor or a
-	// donor may have voted, and whose proposals r does not hold.
-	DiscardedBallot Ballot
-	// DiscardedCopy is nil, or a further ballot below Accepted for which only one group has shown a vote.
-	DiscardedCopy *GroupVote
-	// IsLegacy is true if the value of Accepted was accepted under a record format below 5. An earlier
-	// release may have acknowledged it without any commit, so its copies get no SourceGroup.
-	IsLegacy bool
 	// Unconfirmed is nil, or a proposal above Committed for which this acceptor may have voted, and which a
 	// liar may have made with an expired or revoked key. See [Record.IsAbstaining].
 	Unconfirmed *Proposal
@@ -60,17 +41,13 @@ func (r *Record) Code(c *codec.Codec) {
 	// Format 1 has no second flag, and so no signatures.
 	hasSignatures := r.Committed.Signature != Signature{} || r.GetLatest().Signature != Signature{}
 	// Format 3 has no third flag, and format 4 none after the third.
-	hasOrigin, hasSourceGroup := r.Origin != nil, r.SourceGroup != nil
-	hasCurrentAccept, hasDiscardedVote := r.Accepted != nil && !r.IsLegacy, r.hasDiscardedVote()
-	isAbstaining := r.IsAbstaining() // Format 5 lacks this flag.
+	hasOrigin := r.Origin != nil
+	var hasSourceMarks, hasMarkableAccept, hasDiscardedVotes bool // Only formats 5 to 8 set these.
+	isAbstaining := r.IsAbstaining()                              // Format 5 lacks this flag.
 	c.Flags(
-		&r.IsInherited, &hasSignatures, &hasOrigin, &hasSourceGroup,
-		&hasCurrentAccept, &hasDiscardedVote, &isAbstaining,
+		&r.IsInherited, &hasSignatures, &hasOrigin, &hasSourceMarks,
+		&hasMarkableAccept, &hasDiscardedVotes, &isAbstaining,
 	)
-	c.Require(r.Accepted != nil || !hasCurrentAccept)
-	if isLegacy := r.Accepted != nil && !hasCurrentAccept; isLegacy != r.IsLegacy {
-		r.IsLegacy = isLegacy // Only a decoding writes to r.
-	}
 	codec.List(c, &r.Promises, (*Ballot).Code)
 	r.PinnedPromise.Code(c)
 	if hasSignatures {
@@ -83,27 +60,15 @@ func (r *Record) Code(c *codec.Codec) {
 		codec.Optional(c, &r.Origin, (*Proposal).Code)
 		c.Require(r.Origin != nil && r.Accepted != nil)
 	}
-	if hasSourceGroup {
-		r.codeSources(c)
+	if hasSourceMarks {
+		skipSourceMarks(c)
 	}
-	if hasDiscardedVote {
-		r.DiscardedBallot.Code(c)
-		codec.Optional(c, &r.DiscardedCopy, (*GroupVote).Code)
-		c.Require(r.Accepted != nil && r.hasDiscardedVote())
+	if hasDiscardedVotes {
+		skipDiscardedVotes(c)
 	}
 	if isAbstaining {
 		codec.Optional(c, &r.Unconfirmed, (*Proposal).Code)
 		c.Require(r.IsAbstaining() && r.Unconfirmed.Ballot.IsAbove(r.Committed.Ballot))
-	}
-}
-
-func (r *Record) codeSources(c *codec.Codec) {
-	codeGroup := func(group *placement.GroupID, c *codec.Codec) { codec.Uint(c, group) }
-	codec.Optional(c, &r.SourceGroup, codeGroup)
-	c.Require(r.SourceGroup != nil && r.Accepted != nil)
-	if codec.Optional(c, &r.Displaced, (*Proposal).Code); r.Displaced != nil {
-		codec.Optional(c, &r.DisplacedSource, codeGroup)
-		c.Require(r.GetLatest().Ballot.IsAbove(r.Displaced.Ballot) && !r.isSoleSource(r.DisplacedSource))
 	}
 }
 
@@ -115,27 +80,21 @@ func (r *Record) GetLatest() *Proposal {
 	return &r.Committed
 }
 
-// GetFallback returns the [Vote.Fallback] of a promise of r.
-func (r *Record) GetFallback() *Proposal {
-	if r.SourceGroup == nil {
-		return nil
-	}
-	return new(*cmp.Or(r.Displaced, &r.Committed))
-}
-
 // ReportProposals sets the proposals of vote, a granted promise of r.
 func (r *Record) ReportProposals(vote *Vote) {
 	if vote.IsAbstention = r.IsAbstaining(); vote.IsAbstention {
 		return
 	}
-	vote.Latest, vote.Fallback = r.GetLatest(), r.GetFallback()
-	if r.Accepted == nil {
-		return
+	if vote.Latest = r.GetLatest(); r.Accepted != nil {
+		committed := &r.Committed.State
+		vote.Committed = &Proposal{Ballot: r.Committed.Ballot, State: State{Value: committed.Value, History: committed.History}}
 	}
-	vote.CommittedWriteID = new(r.Committed.State.getCurrentWriteID())
-	if r.getDiscardedBallot() == (Ballot{}) {
-		vote.Committed, vote.IsFallbackCopy = new(r.Committed), r.DisplacedSource != nil
-	}
+}
+
+// RevokesWriteOf reports whether request is a chosen accept, one of whose writes a later commit of r shows as not saved.
+func (r *Record) RevokesWriteOf(request *AcceptRequest) bool {
+	return request.IsChosen && r.Committed.Ballot.IsAbove(request.Proposal.Ballot) &&
+		r.Committed.State.RevokesWriteOf(&request.Proposal.State)
 }
 
 // GetFloor returns the lowest ballot that r may accept.
@@ -185,10 +144,6 @@ func (r *Record) Accept(proposal *Proposal) (isGranted bool) {
 	if r.GetFloor().IsAbove(proposal.Ballot) {
 		return false
 	}
-	if r.Accepted != nil && r.SourceGroup == nil && r.Accepted.Ballot != proposal.Ballot {
-		r.raiseDiscardedBallot(r.Accepted.Ballot)
-	}
-	r.clearSources()
 	r.setAccepted(proposal, false)
 	return true
 }
@@ -199,109 +154,26 @@ func (r *Record) Learn(proposal *Proposal) (isChanged bool) {
 		return false
 	}
 	r.Committed = *proposal
-	if r.Displaced != nil && !r.Displaced.Ballot.IsAbove(proposal.Ballot) {
-		r.Displaced, r.DisplacedSource = nil, nil
-	}
-	r.removeResolvedVotes()
 	if r.Accepted != nil && !r.Accepted.Ballot.IsAbove(proposal.Ballot) {
-		r.Accepted, r.Origin, r.IsInherited, r.SourceGroup, r.IsLegacy = nil, nil, false, nil, false
+		r.Accepted, r.Origin, r.IsInherited = nil, nil, false
 	}
 	r.removeResolvedPromises()
 	r.endResolvedAbstention()
 	return true
 }
 
-// AttributeToDonor prepares r, which a member of donor sent, for a merge by a member of receiver.
-func (r *Record) AttributeToDonor(donor, receiver placement.GroupID) {
-	if donor == receiver {
-		return
-	}
-	r.DiscardedCopy = nil // The receiver asks that group itself.
-	if r.Accepted != nil && r.SourceGroup == nil && !r.IsLegacy {
-		r.SourceGroup = &donor
-	}
-	if r.Displaced != nil && r.DisplacedSource == nil {
-		if r.isSoleSource(&donor) {
-			r.setDisplaced(nil, nil) // As if donor had accepted r.Accepted over r.Displaced.
-		} else {
-			r.DisplacedSource = &donor
-		}
-	}
-}
-
-// isSoleSource reports whether r holds a copy from group, which is nil for the votes of any group.
-func (r *Record) isSoleSource(group *placement.GroupID) bool {
-	return isSameGroup(r.SourceGroup, group)
-}
-
-func isSameGroup(a, b *placement.GroupID) bool { return a != nil && b != nil && *a == *b }
-
-// isAboveFallback reports whether the fallback of r would hide a vote of source for proposal.
-func (r *Record) isAboveFallback(proposal *Proposal, source *placement.GroupID) bool {
-	return r.SourceGroup != nil && proposal != nil && !r.isSoleSource(source) &&
-		proposal.Ballot.IsAbove(cmp.Or(r.Displaced, &r.Committed).Ballot)
-}
-
-// MergeSourceGroup clears r.SourceGroup if donor shows that another group may have voted for a
-// proposal above the fallback of r, notes its other votes, and copies donor.IsLegacy for an equal value.
-// All of that only makes a ballot keep a write, so donor needs no proof.
-func (r *Record) MergeSourceGroup(donor *Record) (isChanged bool) {
-	if donor.IsLegacy && !r.IsLegacy && r.hasAcceptedValue(donor.Accepted) {
-		r.IsLegacy, isChanged = true, true
-	}
-	if r.isAboveFallback(donor.Accepted, donor.SourceGroup) || r.isAboveFallback(donor.Displaced, nil) {
-		r.clearSources()
-		isChanged = true
-	}
-	isChanged = r.noteVote(&donor.Committed, nil) || isChanged
-	isChanged = r.noteVote(donor.Accepted, donor.SourceGroup) || isChanged
-	isChanged = r.noteVote(donor.Displaced, donor.DisplacedSource) || isChanged
-	return r.mergeDiscardedVotes(donor) || isChanged
-}
-
-func (r *Record) setDisplaced(proposal *Proposal, source *placement.GroupID) {
-	if r.Displaced != nil {
-		r.discardVote(r.Displaced.Ballot, r.DisplacedSource)
-	}
-	r.Displaced, r.DisplacedSource = proposal, source
-}
-
-// clearSources makes r.Accepted a possible vote.
-func (r *Record) clearSources() {
-	r.SourceGroup = nil
-	r.setDisplaced(nil, nil)
-}
-
-// MergeProposal adds an uncommitted proposal, or nil, that a donor holds. source is the only group
-// with votes for it, or nil.
-func (r *Record) MergeProposal(proposal *Proposal, source *placement.GroupID) (isChanged bool) {
-	switch {
-	case proposal != nil && proposal.Ballot.IsAbove(r.GetLatest().Ballot):
-		previous, previousSource := r.Accepted, r.SourceGroup
-		r.SourceGroup = source
+// MergeProposal adds an uncommitted proposal, or nil, that a donor holds.
+func (r *Record) MergeProposal(proposal *Proposal) (isChanged bool) {
+	if isChanged = proposal != nil && proposal.Ballot.IsAbove(r.GetLatest().Ballot); isChanged {
 		r.setAccepted(proposal, true)
-		if source == nil {
-			r.clearSources()
-		} else if !r.isSoleSource(previousSource) {
-			r.setDisplaced(previous, previousSource)
-		}
-		r.noteVote(previous, previousSource)
-	case !r.isAboveFallback(proposal, source):
-		return r.noteVote(proposal, source)
-	case proposal.Ballot == r.Accepted.Ballot:
-		r.clearSources()
-	default:
-		r.setDisplaced(proposal, source)
 	}
-	return true
+	return isChanged
 }
 
 // Merge adds the proposals and promises of donor to r.
 func (r *Record) Merge(donor *Record) (isChanged bool) {
 	isChanged = r.Learn(&donor.Committed)
-	isChanged = r.MergeProposal(donor.Accepted, donor.SourceGroup) || isChanged
-	isChanged = r.MergeProposal(donor.Displaced, donor.DisplacedSource) || isChanged
-	isChanged = r.mergeDiscardedVotes(donor) || isChanged
+	isChanged = r.MergeProposal(donor.Accepted) || isChanged
 	isChanged = r.MergeUnconfirmed(donor.Unconfirmed) || isChanged
 	for _, ballot := range donor.Promises {
 		isChanged = r.addPromise(ballot) || isChanged
@@ -312,13 +184,7 @@ func (r *Record) Merge(donor *Record) (isChanged bool) {
 	return isChanged
 }
 
-func (r *Record) hasAcceptedValue(proposal *Proposal) bool {
-	return r.Accepted != nil && r.Accepted.State.IsEqualExceptRevision(&proposal.State.Value)
-}
-
 func (r *Record) setAccepted(proposal *Proposal, isInherited bool) {
-	r.DiscardedBallot = r.getDiscardedBallot()
-	r.IsLegacy = r.IsLegacy && r.hasAcceptedValue(proposal)
 	if r.Origin != nil && !r.Origin.State.IsEqualExceptRevision(&proposal.State.Value) {
 		r.Origin = nil
 	}

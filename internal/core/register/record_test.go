@@ -1,9 +1,11 @@
 package register
 
 import (
+	"encoding/hex"
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -128,18 +130,16 @@ func TestMergeCoversBothRecords(t *testing.T) {
 	})
 }
 
-func TestLegacyFlagEndsWithItsValue(t *testing.T) {
-	record := Record{Accepted: makeProposal(4), IsLegacy: true}
-	adopted, successor := *record.Accepted, *record.Accepted
-	adopted.Ballot.Time, successor.Ballot.Time, successor.State.Version = 5, 6, successor.State.Version+1
-	if record.Accept(&adopted); !record.IsLegacy {
-		t.Error("IsLegacy is false after an accept of the same value, expected true")
-	}
-	committed := record
-	if committed.Learn(&adopted); committed.IsLegacy {
-		t.Error("IsLegacy is true after the commit, expected false")
-	}
-	if record.Accept(&successor); record.IsLegacy {
-		t.Error("IsLegacy is true after an accept of another value, expected false")
-	}
+// The encoding is that of release 9494dd22 for a record with every mark.
+func TestMarksOfEarlierFormatsAreSkipped(t *testing.T) {
+	encoding, err := hex.DecodeString(
+		"0161000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000001" +
+			"0501050000000000000000000000000000000000000000000000000000000000000000000000000000000000000000790000" +
+			"0001020104010400000000000000000000000000000000000000000000000000000000000000000000000000000000000000" +
+			"0000010303000102000101060106000000000000000000000000000000000000000000000000000000000000000000000000" +
+			"000000000000000000")
+	require.NoError(t, err)
+	var record Record
+	require.NoError(t, codec.Decode(encoding, &record))
+	require.Equal(t, Record{Path: "a", Accepted: makeProposal(5), IsInherited: true, Unconfirmed: makeProposal(6)}, record)
 }

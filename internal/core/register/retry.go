@@ -10,10 +10,12 @@ type failedBallots struct {
 
 // addResult records the ballot of result, in which the command had index.
 func (f *failedBallots) addResult(result *ProposerResult, index int) {
-	if result.IsChosen || index >= len(result.Outcomes) || result.Outcomes[index].Status != StatusApplied {
+	if result.IsChosen || index >= len(result.Outcomes) {
 		return
 	}
-	f.addAttempt(result.Outcomes[index].Version)
+	if outcome := result.Outcomes[index]; outcome.Status == StatusApplied || outcome.Status == StatusUnverified {
+		f.addAttempt(outcome.Version)
+	}
 }
 
 // addAttempt records an attempt that may apply the command at version or above.

@@ -59,7 +59,7 @@ func (s *State) applyChange(command *Command) {
 		s.applyDelete(command)
 		s.Puts.AbsentSince, s.Puts.AbsentUntil = puts.AbsentSince, puts.AbsentUntil // A purge has cleared them.
 	}
-	if command.RollbackTarget != 0 {
+	if s.removeEndedPredecessors(); command.RollbackTarget != 0 {
 		rollback = Rollback{TargetTime: command.RollbackTarget, Version: s.Version, IsDeleted: !s.IsReadable()}
 	}
 	s.Revision, s.Rollback = command.getNextRevision(revision), rollback

@@ -60,6 +60,8 @@ type Value struct {
 	// RetainedUntil is the time from which a [CommandExpire] ends a soft deletion.
 	RetainedUntil Timestamp
 	Locations     Locations
+	// IsLost is true if the put lost its items before its commit. A read of the version refuses.
+	IsLost bool
 	// RefreshedAt is nonzero if WriteID names a refresh of the write OriginalWriteID.
 	RefreshedAt     Timestamp
 	OriginalWriteID sharing.WriteID
@@ -149,6 +151,8 @@ type Decision struct {
 	Birth      Timestamp
 	Version    uint64
 	IsConflict bool
+	// IsUnverified is true if a ballot has found no evidence of the items of the command, a put or a refresh.
+	IsUnverified bool
 }
 
 // Code implements [codec.Message].
@@ -156,7 +160,7 @@ func (d *Decision) Code(c *codec.Codec) {
 	codec.Uint(c, &d.Tag)
 	codec.Uint(c, &d.Birth)
 	codec.Uint(c, &d.Version)
-	c.Bool(&d.IsConflict)
+	c.Flags(&d.IsConflict, &d.IsUnverified) // Format 8 has no second flag.
 }
 
 func getTag(writeID sharing.WriteID) uint64 { return binary.BigEndian.Uint64(writeID[:]) }
@@ -222,7 +226,8 @@ const (
 	ItemUndecided ItemStatus = iota
 	// ItemCurrent means that the item belongs to the latest or a retained version.
 	ItemCurrent
-	// ItemObsolete means that no later state needs the item.
+	// ItemObsolete means that no later state needs the item, unless the write that replaced it is lost. A
+	// ballot that has missed the commit may then name the item's write again.
 	ItemObsolete
 )
 

@@ -49,8 +49,6 @@ type submission struct {
 	isReleased bool
 	// hasUnknownAttempt is true if a finished local attempt may have applied the command.
 	hasUnknownAttempt bool
-	// blockingVersion is that of the last reply of the client's own delegate.
-	blockingVersion uint64
 	// decision is set once a delegate has decided the command.
 	decision *SubmitReply
 }
@@ -160,10 +158,7 @@ func (s *submission) handleReply(node placement.NodeID, call Call, message codec
 }
 
 func (s *submission) handleLocalReply(reply *SubmitReply) {
-	if s.isLocal = false; reply != nil {
-		s.blockingVersion = reply.BlockingVersion
-	}
-	switch {
+	switch s.isLocal = false; {
 	case reply == nil || reply.Status == StatusIndeterminate:
 		s.hasUnknownAttempt = true
 	case reply.Status == StatusUnavailable:

@@ -74,8 +74,6 @@ type SubmitReply struct {
 	EvictedVersion uint64
 	// Proposal is that proposal, if the command's kind needs it.
 	Proposal *Proposal
-	// BlockingVersion is the [ProposerResult.BlockingVersion] of the ballot that caused a refusal. It is not sent.
-	BlockingVersion uint64
 	Attestation
 }
 

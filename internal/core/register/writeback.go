@@ -57,3 +57,18 @@ func (r *Reader) handleWriteBackVote(node placement.NodeID, request *AcceptReque
 		c.writtenBackCount = 0
 	}
 }
+
+// findUnrecoverableCandidate returns the highest proposal that witnesses hold, if it is unfinished and
+// the reports of its holders rule out 8 shares. Otherwise it returns nil.
+func (e *evidence) findUnrecoverableCandidate() *candidate {
+	for _, c := range e.candidates {
+		if !c.isReplicated && !isWitnessed(c.acceptors) {
+			continue
+		}
+		if c.check == nil || !c.check.isUnrecoverable() || c.selected != &c.value {
+			break
+		}
+		return c
+	}
+	return nil
+}

@@ -47,8 +47,6 @@ type WriterResult struct {
 	HasAvoidedNode bool
 	// IsContended is true if other writers were at work on the key.
 	IsContended bool
-	// BlockingVersion is the [ProposerResult.BlockingVersion] of the ballot that ended the write.
-	BlockingVersion uint64
 	// Command includes the locations of the items, so that it can be submitted again.
 	Command Command
 	// Decision is set if a chosen proposal decided the command.
@@ -199,7 +197,7 @@ func (w *Writer) advanceWrite() {
 			w.Abort()
 			return
 		}
-		w.proposer.check = w.dispersal.createItemCheck(&w.command)
+		w.proposer.checks = []*itemCheck{w.dispersal.createItemCheck(&w.command)}
 		w.dispersal, w.proposer.isHeld = nil, false
 		if !w.proposer.isDone {
 			w.proposer.advanceBallot(true)
@@ -209,9 +207,6 @@ func (w *Writer) advanceWrite() {
 	case !w.proposer.isDone, w.caller.isPending:
 	case w.proposer.result.IsChosen:
 		w.finishWrite(w.proposer.result.GetReply(0, w.command.Kind))
-	case w.proposer.result.BlockingVersion != 0:
-		w.result.BlockingVersion = w.proposer.result.BlockingVersion
-		w.Abort() // A delegate would fail likewise, and leave the outcome indeterminate.
 	case w.submission == nil:
 		w.startSubmission()
 	case w.submission.decision != nil && w.submission.decision.Status == StatusSuperseded && w.isNewCommand:
@@ -228,8 +223,7 @@ func (w *Writer) advanceWrite() {
 		if decision.Status != StatusFenced || w.failedBallots.isExcludedBy(decision) || w.submission.pendingCount == 0 {
 			w.finishWrite(decision)
 		}
-	case w.submission.blockingVersion != 0, w.submission.isRefused() && !w.mayHaveApplied():
-		w.result.BlockingVersion = w.submission.blockingVersion
+	case w.submission.isRefused() && !w.mayHaveApplied():
 		w.Abort()
 	}
 }
@@ -269,4 +263,7 @@ func (w *Writer) submitCommand(version uint64, fence, floor Timestamp) {
 func (w *Writer) finishWrite(decision *SubmitReply) {
 	w.isDone, w.result.Decision = true, w.failedBallots.resolveReply(decision)
 	w.result.Outcome, w.result.Fence = decision.Outcome, decision.Fence
+	if decision.Status == StatusUnverified {
+		w.result.Status = StatusIndeterminate // The write has taken effect, but is not saved.
+	}
 }

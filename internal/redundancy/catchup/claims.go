@@ -123,15 +123,12 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 		if p.scope == replica.ScopeCommitted {
 			record = register.Record{Path: record.Path, Committed: record.Committed}
 		}
-		record.AttributeToDonor(p.donor.Group, p.Self.Group)
 		if record.Committed.Ballot.IsAbove(local.Committed.Ballot) {
 			claims = append(claims, claim{Claim: newClaim(key, &record.Committed), recordIndex: len(records), isCommitted: true, proposal: new(record.Committed)})
 		}
 		if local.Merge(&record) {
-			for _, proposal := range []*register.Proposal{record.Displaced, record.Accepted} {
-				if proposal != nil && (proposal == local.Accepted || proposal == local.Displaced) {
-					claims = append(claims, claim{Claim: newClaim(key, proposal), recordIndex: len(records), proposal: proposal})
-				}
+			if proposal := record.Accepted; proposal != nil && proposal == local.Accepted {
+				claims = append(claims, claim{Claim: newClaim(key, proposal), recordIndex: len(records), proposal: proposal})
 			}
 			if proposal := record.Unconfirmed; proposal != nil && proposal == local.Unconfirmed {
 				claims = append(claims, claim{
@@ -201,12 +198,8 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 			}
 		case c.isUnconfirmed:
 			proved.MergeUnconfirmed(proposal)
-		case (c.support != SupportNone || c.isSigned) && proposal == donated.Accepted:
-			proved.MergeProposal(proposal, donated.SourceGroup)
-		case (c.support != SupportNone || c.isSigned) && proposal == donated.Displaced:
-			proved.MergeProposal(proposal, donated.DisplacedSource)
 		case c.support != SupportNone || c.isSigned:
-			proved.MergeProposal(proposal, nil) // Any group may have voted for a commit.
+			proved.MergeProposal(proposal)
 		case !hasRefuters && p.scope == replica.ScopeAll && !c.isDonorAbstaining:
 			return errTooFewWitnesses
 		}
@@ -221,7 +214,7 @@ func (p *pull) mergeRecord(donated *register.Record, claims []claim, hasRefuters
 			return err
 		}
 	}
-	return p.Replica.MergeProvedRecord(&proved, donated)
+	return p.Replica.MergeRecord(&proved)
 }
 
 // countUnsettledRecord counts proved only if it changes this node's record. A commit without a witness

@@ -120,7 +120,6 @@ func (s *Service) HandleFetch(request *FetchRequest) (*FetchReply, error) {
 				reply.Records, size = append(reply.Records, encoding), size+len(encoding)
 				addSigner(&record.Committed)
 				addSigner(record.GetLatest())
-				addSigner(cmp.Or(record.Displaced, &record.Committed))
 				addSigner(cmp.Or(record.Unconfirmed, &record.Committed))
 			}
 		})

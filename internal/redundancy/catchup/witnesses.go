@@ -88,7 +88,6 @@ func (s *Service) HandleConfirm(request *ConfirmRequest) (*ConfirmReply, error) 
 		case newClaim(claimed.Key, &record.Committed).Digest == claimed.Digest:
 			reply.Supports[index] = SupportCommitted
 		case record.Accepted != nil && newClaim(claimed.Key, record.Accepted).Digest == claimed.Digest ||
-			record.Displaced != nil && newClaim(claimed.Key, record.Displaced).Digest == claimed.Digest ||
 			claimed.PromiseTime != 0 && record.GetFloor().Time >= claimed.PromiseTime:
 			reply.Supports[index] = SupportAccepted
 		case claimed.BallotTime != 0 &&

@@ -39,7 +39,7 @@ type Entry struct {
 	Value register.Value
 	// ItemSize is 0 if the node has no item of the value.
 	ItemSize uint32
-	// IsRetained is true if a later version has replaced Value.
+	// IsRetained is true if Value [register.State.IsReplaced].
 	IsRetained bool
 }
 
@@ -151,7 +151,7 @@ func (s *scanner) scanKey(key placement.KeyID) (keyscan.Cost, error) {
 			if !s.request.IsExhaustive && s.getReporter(key, value, stripe) != s.records.Self.Group {
 				continue
 			}
-			isRetained := value.Version != state.Version
+			isRetained := state.IsReplaced(value)
 			if isInTransit && (!hasTransit || !isRetained) {
 				s.reply.Transits = append(s.reply.Transits, Transit{keyscan.GetPosition(key), isRetained})
 				cost.ByteCount, hasTransit = cost.ByteCount+transitSize, true

@@ -31,7 +31,7 @@ type batch struct {
 // of the budget. Neighbouring keys have the same groups, so an order of them has few participants.
 func (r *rebuilder) createBatches(tasks []*plannedTask) (batches []batch) {
 	slices.SortFunc(tasks, func(a, b *plannedTask) int {
-		return cmp.Or(cmp.Compare(min(a.depth, 1), min(b.depth, 1)), cmp.Compare(a.group, b.group),
+		return cmp.Or(cmp.Compare(a.getPriorityRank(), b.getPriorityRank()), cmp.Compare(a.group, b.group),
 			bytes.Compare(a.Key[:], b.Key[:]))
 	})
 	var b *batch
@@ -165,4 +165,12 @@ func (b *batch) collectDigests(taskIndex int, sums map[placement.NodeID]*Results
 		digests[slot] = b.getResult(taskIndex, slot, sums).Digest
 	}
 	return digests
+}
+
+// getPriorityRank orders the latest and pinned versions before the replaced ones.
+func (t *plannedTask) getPriorityRank() int {
+	if t.isReplaced {
+		return 1
+	}
+	return 0
 }

@@ -52,6 +52,8 @@ type keyView struct {
 	latest *Entry
 	// depth counts the later versions of the key that two members of a group reported.
 	depth int
+	// isReplaced is true if one of those is not lost.
+	isReplaced bool
 	// isStale is true if one of those has a higher ballot, so that this version is probably gone.
 	isStale bool
 }
@@ -71,7 +73,7 @@ func groupVersions(inventories map[placement.NodeID]*Inventory) []*keyView {
 	})
 	for index := 1; index < len(views); index++ {
 		if view, previous := views[index], views[index-1]; view.key == previous.key {
-			view.depth = previous.depth + 1
+			view.depth, view.isReplaced = previous.depth+1, previous.isReplaced || !previous.latest.Value.IsLost
 			view.isStale = views[index-view.depth].latest.Ballot.IsAbove(view.latest.Ballot)
 		}
 	}
@@ -290,8 +292,8 @@ type plannedTask struct {
 	// hasSoleSurvivor is true if only one member, or a handoff group, reports the digests. No target
 	// may then store its item unless all have verified theirs.
 	hasSoleSurvivor bool
-	// depth is that of [keyView].
-	depth int
+	// isReplaced is that of [keyView].
+	isReplaced bool
 }
 
 // planner turns the descriptions of one key into tasks.

@@ -133,7 +133,7 @@ func (r *rebuilder) planKeys(
 					incompleteKeys = append(incompleteKeys, listed.key)
 				}
 				if plan.task != nil {
-					plan.task.depth = listed.depth
+					plan.task.isReplaced = listed.isReplaced
 					tasks = append(tasks, plan.task)
 				}
 				if plan.endsHandoff {
@@ -161,7 +161,7 @@ func (r *rebuilder) planKey(listed, described *keyView) (plans [placement.Stripe
 		case described == nil:
 			plans[stripe].reason = ReasonGroupDown
 		case !listed.isCurrent(described.latest): // A later write committed only after its 28 items were durable.
-		case listed.depth > 0 && described.isKnownLost(r.Map):
+		case listed.isReplaced && described.isKnownLost(r.Map):
 			plans[stripe].reason = reasonLost
 		case r.SkipsRemovedGroups && isRemoved(r.Map, described.getHolderGroup(stripe)):
 		default:

@@ -164,7 +164,7 @@ func (r *runner) planPage(ctx context.Context, lists map[placement.NodeID]*Inven
 			itemCount := view.countListedItems()
 			switch itemCounts[secretVersion{view.key, value.Version}] = itemCount; {
 			case itemCount == wholeItemCount:
-			case view.depth > 0 && report.PassCount == 1:
+			case view.isReplaced && report.PassCount == 1:
 				report.IncompleteStripeCounts[ReasonPostponed]++
 				result.isWhole = false
 			default:

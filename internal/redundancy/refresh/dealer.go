@@ -27,6 +27,11 @@ var ErrUnavailable = errors.New("refresh is unavailable")
 // errRetry marks a failure that a concurrent change of the register or of a holder explains.
 var errRetry = fmt.Errorf("%w", ErrUnavailable)
 
+// retryableError is an [errRetry] with the message of another error.
+type retryableError struct{ error }
+
+func (e retryableError) Unwrap() []error { return []error{e.error, errRetry} }
+
 // holderError is the failure of one node to add its delta or to store the sum.
 type holderError struct {
 	error

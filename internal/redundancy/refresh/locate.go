@@ -121,11 +121,14 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 		}
 	}
 	replies, _ := d.callLocate(ctx, nodes, &LocateRequest{Path: target.Path, WriteID: s.latest.Value.WriteID}) // A failure leaves a slot without a holder.
+	var unconfirmed [placement.StripeCount]sharing.SlotSet
 	for index, reply := range replies {
 		position := index % placement.GroupSize
 		isSpare := position >= placement.SlotsPerStripe
 		if !isSpare || isSpareConfirmed(replies[index-position:][:placement.GroupSize], position) {
 			s.addHolder(nodes[index], &reply)
+		} else if reply.ItemSize != 0 {
+			unconfirmed[stripes[index]] = unconfirmed[stripes[index]].Add(reply.Slot)
 		}
 		if reply.IsReady {
 			s.answered[stripes[index]] = s.answered[stripes[index]].Add(nodes[index].Member)
@@ -141,7 +144,13 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 		}
 	}
 	for stripe := range s.found {
-		if s.getMissingSlots(stripe) != 0 && !target.MayRestoreItems {
+		switch missing := s.getMissingSlots(stripe); {
+		case missing == 0 || target.MayRestoreItems:
+		case missing&^unconfirmed[stripe] == 0:
+			// A member confirms a spare by its record, which the commit of any ballot brings up to date.
+			d.Submit(ctx, target.Path, register.Command{Kind: register.CommandFence})
+			return retryableError{s.newMissingItemError(stripe)}
+		default:
 			return s.newMissingItemError(stripe)
 		}
 	}

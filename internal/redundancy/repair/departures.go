@@ -73,6 +73,9 @@ func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*d
 	itemBuffer := make([]byte, replica.ItemBufferSize)
 	a.Gate.RunEach(len(departures), func(index int) {
 		departure := departures[index]
+		if a.Replica.CancelRestoredDeparture(departure) {
+			return
+		}
 		item, stripe := a.describeItem(departure.WriteName, itemBuffer)
 		record, err := a.Replica.GetRecord(departure.Key)
 		committed := &record.Committed.State

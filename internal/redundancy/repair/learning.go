@@ -65,13 +65,19 @@ type chosenWrite struct {
 // writeCopies holds the reports of the holders of one write, by stripe.
 type writeCopies [placement.StripeCount]stripeCopy
 
-// isUnreadable reports whether a read obtains too few shares from w.
-func (w *writeCopies) isUnreadable() bool {
+// isUnverified reports whether a read obtains too few shares from w, if one member of each group has lied.
+func (w *writeCopies) isUnverified() bool {
 	shareCount := 0
 	for stripe := range w {
-		if fingerprint, isFound := w[stripe].findFingerprint(); isFound {
-			shareCount += register.CountShares(stripe, w[stripe].getSlots(fingerprint, noPosition))
+		fingerprint, isFound := w[stripe].findFingerprint()
+		if !isFound {
+			continue
 		}
+		stripeShareCount := placement.SharesPerStripe
+		for position := range w[stripe] {
+			stripeShareCount = min(stripeShareCount, register.CountShares(stripe, w[stripe].getSlots(fingerprint, position)))
+		}
+		shareCount += stripeShareCount
 	}
 	return shareCount < placement.ShareThreshold
 }
@@ -96,7 +102,7 @@ func (a *Agent) LearnCommits(ctx context.Context, names []sharing.WriteName) {
 	defer cancel()
 	a.runDescribeBatch(ctx, &batch)
 	for _, write := range writes {
-		if slices.ContainsFunc(write.checked, (*writeCopies).isUnreadable) {
+		if slices.ContainsFunc(write.checked, (*writeCopies).isUnverified) {
 			continue
 		}
 		if a.OnLearnedCommit != nil {

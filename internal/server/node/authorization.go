@@ -274,12 +274,21 @@ func addsReadableVersion(proposed, known *register.State) bool {
 	if known != nil && proposed.IsReadable() && proposed.Version != known.Version {
 		return true
 	}
-	for value := range proposed.AllWrites() {
-		if !value.IsReadable() {
-			continue
+	for value := range proposed.AllNamedVersions() {
+		if value.IsReadable() && !namesVersion(known, value) {
+			return true
 		}
-		if known == nil || known.FindVersion(value.Version) == nil ||
-			!known.FindVersion(value.Version).IsEqualExceptRevision(value) {
+	}
+	return false
+}
+
+// namesVersion reports whether known, which may be nil, has value as a version or as an evicted predecessor.
+func namesVersion(known *register.State, value *register.Value) bool {
+	if known == nil {
+		return false
+	}
+	for knownValue := range known.AllNamedVersions() {
+		if knownValue.IsEqualExceptRevision(value) {
 			return true
 		}
 	}

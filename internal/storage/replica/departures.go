@@ -39,7 +39,7 @@ func (r *Replica) addDeparture(key placement.KeyID, writeID sharing.WriteID, ver
 }
 
 // TakeDepartures returns the departures that are due for an attempt, with exponential backoff.
-// The caller must pass each to [Replica.FinishDeparture].
+// The caller must pass each to [Replica.FinishDeparture], unless [Replica.CancelRestoredDeparture] ends it.
 func (r *Replica) TakeDepartures() (departures []Departure) {
 	for _, write := range r.departed.takeWritesBefore(r.GetTime() - departureInterval) {
 		departure := Departure{
@@ -64,6 +64,17 @@ func (r *Replica) FinishDeparture(departure Departure, mayErase bool) {
 		key: departure.Key, writeID: departure.WriteID, version: departure.Version,
 		retiredAt: r.GetTime(), age: departure.Age,
 	})
+}
+
+// CancelRestoredDeparture ends departure and keeps its item, if the committed state needs that item again.
+func (r *Replica) CancelRestoredDeparture(departure Departure) (isCanceled bool) {
+	keys := r.lockRange(departure.Key)
+	defer keys.mutex.Unlock()
+	// An unreadable record has stopped the replica.
+	if isCanceled, _ = r.isWriteRestored(keys, departure.Key, departure.WriteID); isCanceled {
+		keys.addExceptions(departure.Key, -1)
+	}
+	return isCanceled
 }
 
 // IsItemAbsent reports whether a read proves that the node has no valid item of name. A transient

@@ -118,38 +118,13 @@ const (
 	roleAccepted
 	rolePromised
 	rolePinned
-	roleSourceGroup
-	roleDisplaced
-	roleDisplacedSource
-	roleDiscarded
-	roleDiscardedCopy
-	roleDiscardedSource
 	roleUnconfirmed
 )
-
-func hashGroup(key placement.KeyID, role byte, group placement.GroupID, salt Salt) uint64 {
-	return hashBallot(key, role, register.Ballot{Time: 1, Proposer: uint64(group)}, salt)
-}
 
 func hashUnsettled(key placement.KeyID, record *register.Record, salt Salt) uint64 {
 	digest := hashBallot(key, rolePinned, record.PinnedPromise, salt)
 	if record.Accepted != nil {
 		digest ^= hashBallot(key, roleAccepted, record.Accepted.Ballot, salt)
-	}
-	if record.SourceGroup != nil {
-		digest ^= hashGroup(key, roleSourceGroup, *record.SourceGroup, salt)
-	}
-	if record.Displaced != nil {
-		digest ^= hashBallot(key, roleDisplaced, record.Displaced.Ballot, salt)
-	}
-	if record.DisplacedSource != nil {
-		digest ^= hashGroup(key, roleDisplacedSource, *record.DisplacedSource, salt)
-	}
-	if record.DiscardedBallot != (register.Ballot{}) {
-		digest ^= hashBallot(key, roleDiscarded, record.DiscardedBallot, salt)
-	}
-	if vote := record.DiscardedCopy; vote != nil {
-		digest ^= hashBallot(key, roleDiscardedCopy, vote.Ballot, salt) ^ hashGroup(key, roleDiscardedSource, vote.Group, salt)
 	}
 	if record.IsAbstaining() {
 		digest ^= hashBallot(key, roleUnconfirmed, record.Unconfirmed.Ballot, salt)
@@ -278,15 +253,6 @@ func (r *Replica) GetRecordInScope(key placement.KeyID, scope Scope) (record reg
 		record = register.Record{Path: record.Path, Committed: record.Committed}
 	}
 	return record, record.GetFloor() == register.Ballot{}, err
-}
-
-// MergeProvedRecord adds proved, the verified part of a peer's record donated. In the same step it
-// applies [register.Record.MergeSourceGroup], so no promise has a fallback below an unverified vote.
-func (r *Replica) MergeProvedRecord(proved, donated *register.Record) error {
-	return r.updateRecord(proved.Path, false, func(record *register.Record) bool {
-		isChanged := record.Merge(proved)
-		return record.MergeSourceGroup(donated) || isChanged
-	})
 }
 
 // MergeRecord adds a peer's record to the replica.

@@ -18,6 +18,11 @@ func (k *keyRange) addExceptions(key placement.KeyID, count int32) {
 	}
 }
 
+// hasException can be true for a key without one.
+func (k *keyRange) hasException(key placement.KeyID) bool {
+	return k.exceptions.findIndex(computeFingerprint(key)) >= 0
+}
+
 func (r *Replica) countExceptions(value *register.Value) int32 {
 	if !value.HasSecret() || !value.Locations.NamesGroup(r.Self.Group) {
 		return 0
@@ -39,6 +44,5 @@ func (r *Replica) HasOrdinaryItem(key placement.KeyID, writeID sharing.WriteID) 
 }
 
 func (r *Replica) hasOrdinaryItem(keys *keyRange, key placement.KeyID, writeID sharing.WriteID) bool {
-	return r.hasScannedItems.Load() && keys.active[key] == nil &&
-		keys.exceptions.findIndex(computeFingerprint(key)) < 0 && r.HasItem(writeID)
+	return r.hasScannedItems.Load() && keys.active[key] == nil && !keys.hasException(key) && r.HasItem(writeID)
 }

@@ -15,11 +15,10 @@ import (
 
 // FormatVersion is the version of the record layouts in the store's tables. Format 2 adds
 // signatures and soft deletion, format 3 [register.Value.CheckedVersion], format 4
-// [register.Record.Origin], format 5 [register.Record.SourceGroup], [register.Record.Displaced]
-// with its source, the discarded votes and the negation of [register.Record.IsLegacy], format 6
+// [register.Record.Origin], format 5 marks of copied proposals, which a decoding now skips, format 6
 // [register.Record.Unconfirmed], format 7 the second layout of [register.Item] and compact items,
-// format 8 [register.History] and [register.CustomMetadata], and format 9 [register.Revision], [register.Rollback] and
-// the times of each put. A record of an earlier format is also one of format 9.
+// format 8 [register.History] and [register.CustomMetadata], and format 9 [register.Revision], [register.Rollback],
+// the times of each put and [register.Predecessors]. A record of an earlier format is also one of format 9.
 const FormatVersion = 9
 
 // metadataRecord is the record of [TableMetadata] with the zero ID.

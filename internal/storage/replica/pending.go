@@ -79,12 +79,11 @@ func (r *Replica) HandleVoteQuery(request *register.VoteQuery) *register.VoteQue
 }
 
 // renewVote makes an inherited proposal of name a vote, unless a higher ballot is promised. That equals
-// a duplicate of its accept request. It skips a copy from a single other group, so the write gets a
-// write quorum only if every later ballot would adopt it anyway, whatever remains of its items.
+// a duplicate of its accept request.
 func (r *Replica) renewVote(name sharing.WriteName) {
 	var request *register.AcceptRequest
 	keys := r.lockRange(name.Key)
-	if state := keys.active[name.Key]; state != nil && state.record.IsInherited && state.record.SourceGroup == nil &&
+	if state := keys.active[name.Key]; state != nil && state.record.IsInherited &&
 		namesWrite(&state.record.Accepted.State, name.WriteID) {
 		state.renewedBallot = state.record.Accepted.Ballot
 		request = &register.AcceptRequest{Path: state.record.Path, Proposal: *state.record.Accepted}

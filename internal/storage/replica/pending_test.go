@@ -30,20 +30,3 @@ func TestInheritedProposalBecomesAVoteUnlessAHigherBallotIsPromised(t *testing.T
 		require.Equal(t, promises == nil, hasVote())
 	}
 }
-
-func TestCopyFromASingleOtherGroupDoesNotBecomeAVote(t *testing.T) {
-	f := newSummaryFixture(t)
-	f.GetEpoch = func() (placement.Epoch, bool) { return placement.Epoch{Number: 1}, true }
-	name := sharing.WriteName{Key: f.Map.HashPath("a"), WriteID: getTestWriteID("a", 1)}
-	proposal := &register.Proposal{Ballot: register.Ballot{Time: 1}, State: register.State{Value: register.Value{Version: 1, WriteID: name.WriteID}}}
-	require.NoError(t, f.MergeRecord(&register.Record{Path: "a", Accepted: proposal, SourceGroup: new(f.Self.Group + 1)}))
-	f.MarkReady()
-	f.HandleVoteQuery(&register.VoteQuery{Names: []sharing.WriteName{name}})
-	record, err := f.GetRecord(name.Key)
-	require.NoError(t, err)
-	require.True(t, record.IsInherited)
-
-	votes := make(chan *register.Vote, 1)
-	f.HandlePrepare(&register.PrepareRequest{Path: "a", Ballot: register.Ballot{Time: 2}}, func(vote *register.Vote) { votes <- vote })
-	require.Equal(t, &record.Committed, (<-votes).Fallback)
-}

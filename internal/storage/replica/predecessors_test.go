@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
@@ -44,4 +45,39 @@ func TestPreviousVersionStaysUntilItsSuccessorIsVerified(t *testing.T) {
 	f.addItem("a", 3, 2)
 	f.commitVersion("a", 3)
 	require.False(t, isKept(2), "with an item of the successor")
+}
+
+// A ballot has missed the commit of version 2, found it lost, and retained version 1 again.
+func TestRestoredPredecessorIsNotErased(t *testing.T) {
+	for _, hasSuccessorItem := range []bool{false, true} {
+		f := newSummaryFixture(t)
+		key := f.Map.HashPath("a")
+		getCommitted := func() register.Proposal {
+			record, err := f.GetRecord(key)
+			require.NoError(t, err)
+			return record.Committed
+		}
+		f.commitVersion("a", 1)
+		f.addItem("a", 1, 1)
+		first := getCommitted().State.Value
+		if hasSuccessorItem {
+			f.addItem("a", 2, 1)
+		}
+		f.commitVersion("a", 2)
+		restored := getCommitted()
+		restored.Ballot.Time++
+		restored.State.IsLost, restored.State.Retained = true, []register.RetainedVersion{{Value: first}}
+		require.NoError(t, f.MergeRecord(&register.Record{Path: "a", Committed: restored}))
+
+		f.now += time.Minute
+		canceledCount := 0
+		for _, departure := range f.TakeDepartures() {
+			require.True(t, f.CancelRestoredDeparture(departure))
+			canceledCount++
+		}
+		require.Equal(t, hasSuccessorItem, canceledCount == 0)
+		f.confirmDepartures()
+		require.True(t, f.HasItem(first.WriteID), "hasSuccessorItem is %t", hasSuccessorItem)
+		require.False(t, f.HasItem(restored.State.WriteID), "hasSuccessorItem is %t", hasSuccessorItem)
+	}
 }

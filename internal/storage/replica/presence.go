@@ -22,12 +22,14 @@ func getPresence(record *register.Record) pathindex.Presence {
 
 // mayBeSoftDeleted includes a path whose latest version is erased, and that retains an earlier one.
 func mayBeSoftDeleted(record *register.Record) bool {
-	isHidden := func(state *register.State) bool { return !state.IsReadable() && state.HasWrites() }
+	isHidden := func(state *register.State) bool {
+		return state.IsSoftDeleted() || state.IsErased() && state.HasWrites()
+	}
 	return isHidden(&record.Committed.State) || isHidden(&record.GetLatest().State) || record.IsAbstaining()
 }
 
 func mayBeErased(record *register.Record) bool {
-	isErased := func(state *register.State) bool { return state.Version != 0 && !state.HasWrites() }
+	isErased := func(state *register.State) bool { return state.Version != 0 && state.IsErased() && !state.HasWrites() }
 	return isErased(&record.Committed.State) || isErased(&record.GetLatest().State)
 }
 

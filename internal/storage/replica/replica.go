@@ -130,6 +130,8 @@ type keyRange struct {
 	peakActiveCount int
 	// changeCount counts the calls of [Replica.invalidateRead].
 	changeCount uint64
+	// hasRestoredWrite is true once a commit may have named a write again that awaited its erasure.
+	hasRestoredWrite bool
 }
 
 // keyState is the decoded record of a key. It stays in memory while the key is

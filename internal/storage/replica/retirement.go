@@ -18,6 +18,9 @@ const retirementDelay = 2 * time.Second
 // retireItems applies the newly committed state of a key to its items.
 func (r *Replica) retireItems(state *keyState, previous *register.State) {
 	current := &state.record.Committed.State
+	if keys := &r.ranges[state.key.GetRange()]; mayRestoreWrite(current, previous) && keys.hasException(state.key) {
+		keys.hasRestoredWrite = true
+	}
 	if previous.HasSecret() && current.HasSecret() && previous.WriteID != current.WriteID {
 		state.addFormerWrite(previous.WriteID, r.GetTime())
 	}
@@ -37,6 +40,17 @@ func (r *Replica) retireItems(state *keyState, previous *register.State) {
 	for _, item := range undecided {
 		r.classifyItem(state, item)
 	}
+}
+
+// mayRestoreWrite reports whether current may name a predecessor that the commit of previous has ended. That
+// follows if the successor has lost its items, and a ballot has missed that commit.
+func mayRestoreWrite(current, previous *register.State) bool {
+	for value := range current.AllWrites() {
+		if value.Version <= previous.Version && !previous.HasWrite(value.WriteID) && !current.IsUnfinishedRefresh(value) {
+			return true
+		}
+	}
+	return false
 }
 
 // retireWrite must be called with the range of key locked.
@@ -98,23 +112,43 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 	_ = r.SaveBindings() // The next call repeats it.
 }
 
-func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID, isOverwritten bool) (err error) {
+// eraseWrite keeps the range locked from its test for a restored write until the item is deleted.
+func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID, isOverwritten bool) error {
 	isForeign, err := r.isItemOfOtherKey(key, writeID)
-	mayErase := err == nil && !isForeign
-	if mayErase && r.isItemStored(writeID) {
-		if isOverwritten {
-			r.Storage.DeferErasure(TableItems, store.ID(writeID))
-		}
-		err = r.Storage.Delete(TableItems, store.ID(writeID))
+	if err != nil {
+		return err
 	}
 	keys := r.lockRange(key)
 	defer keys.mutex.Unlock()
-	if mayErase && err == nil {
+	isRestored, err := r.isWriteRestored(keys, key, writeID)
+	if err != nil {
+		return err
+	}
+	if !isForeign && !isRestored {
+		if r.isItemStored(writeID) {
+			if isOverwritten {
+				r.Storage.DeferErasure(TableItems, store.ID(writeID))
+			}
+			if err := r.Storage.Delete(TableItems, store.ID(writeID)); err != nil {
+				return err
+			}
+		}
 		r.invalidateRead(key)
 		r.deleteBindings(keys, sharing.WriteName{Key: key, WriteID: writeID})
 	}
-	if err == nil {
-		keys.addExceptions(key, -1)
+	keys.addExceptions(key, -1)
+	return nil
+}
+
+// isWriteRestored reports whether this group needs the retired write again. keys must be locked.
+func (r *Replica) isWriteRestored(keys *keyRange, key placement.KeyID, writeID sharing.WriteID) (bool, error) {
+	if !keys.hasRestoredWrite {
+		return false, nil
 	}
-	return err
+	state, err := r.loadKey(keys, key)
+	if err != nil {
+		return false, err
+	}
+	value := state.record.Committed.State.FindWrite(writeID)
+	return value != nil && value.Locations.NamesGroup(r.Self.Group), nil
 }

@@ -71,9 +71,6 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 		if record.Accepted != nil {
 			vote.Certificate, vote.Origin = r.GetCertificate(record.Accepted), r.getOrigin(record)
 		}
-		if record.Displaced != nil {
-			vote.FallbackCertificate = r.GetCertificate(record.Displaced)
-		}
 		if r.GetWallTime != nil {
 			vote.WallTime = r.GetWallTime()
 		}
@@ -129,6 +126,7 @@ func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*regi
 			return false, nil
 		}
 		previous := record.Accepted
+		vote.RevokesWrite = record.RevokesWriteOf(request)
 		vote.IsGranted = state.retraction.AcceptProposal(record, request)
 		if record.Accepted == previous {
 			return false, nil

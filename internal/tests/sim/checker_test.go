@@ -52,6 +52,10 @@ type pathRecord struct {
 	mayBeErased bool
 	// abandonedCommands holds the commands that their callers left indeterminate.
 	abandonedCommands []abandonedCommand
+	// lostWrite is nil unless the seed has destroyed three stripes of an unfinished write.
+	lostWrite *lostWrite
+	// pinnedVersions holds the versions that a chosen state has pinned. They can exceed the version limit.
+	pinnedVersions []uint64
 }
 
 // recipient is one incarnation of a node.
@@ -193,6 +197,7 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 	c.world.countPairCommit(path)
 	c.checkDeletion(path, state)
 	c.checkRetention(path, state)
+	c.checkLostWrite(path, state)
 	path.recordLateCommands(state)
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
 	c.checkQuorums(path)

@@ -181,7 +181,8 @@ func (w *world) checkAvailability() {
 		pendingCount := len(w.paths)
 		for _, path := range w.paths {
 			c.runRequest(path, kind, defaultTimeout, func(outcome history.Outcome) {
-				if pendingCount--; outcome != history.Succeeded && outcome != history.Deleted {
+				isLost := kind == history.Get && path.isLostVersion(&path.chosen.State.Value)
+				if pendingCount--; outcome != history.Succeeded && outcome != history.Deleted && !isLost {
 					w.checker.reportViolation(errUnavailable, "%s of %s is %s", kind, path.name, outcome)
 				}
 			})

@@ -65,7 +65,7 @@ func (c *client) newActionCommand(path *pathRecord, kind history.Kind) register.
 func (c *checker) checkDeletion(path *pathRecord, state *register.State) {
 	previous := &path.chosen.State
 	switch {
-	case state.Version != 0 && !state.HasSecret() && !path.mayBeErased:
+	case state.Version != 0 && !state.HasSecret() && !path.mayBeErased && !path.isLostVersion(&state.Value):
 		c.reportViolation(errErasedCurrent, "%s is erased without a destroy or an expired deletion: %+v", path.name, state.Value)
 	case state.IsSoftDeleted() && !previous.IsSoftDeleted():
 		c.world.counters[counterSoftDeletions]++

@@ -76,10 +76,17 @@ func (w *world) loseDisks(machines []*machine, downtime time.Duration) {
 
 // truncateDisks cuts the logs of machines, which are stopped, to keptCounts. It reports whether the fault model permits that.
 func (w *world) truncateDisks(machines []*machine, keptCounts []int, isWipe bool) bool {
-	group, destroyed := machines[0].id.Group, w.listDestroyedSlots(machines, keptCounts)
+	destroyed := w.listDestroyedSlots(machines, keptCounts)
 	if !w.admitLoss(machines, destroyed) {
 		return false
 	}
+	w.destroyDisks(machines, keptCounts, destroyed, isWipe)
+	return true
+}
+
+// destroyDisks is truncateDisks without a fault model. destroyed is the result of listDestroyedSlots.
+func (w *world) destroyDisks(machines []*machine, keptCounts []int, destroyed map[*writeRecord]sharing.SlotSet, isWipe bool) {
+	group := machines[0].id.Group
 	for write, slots := range destroyed {
 		write.groups[group].destroyed = slots
 		write.groups[group].isBeyondRepair = write.groups[group].isBeyondRepair || !sharing.IsDecodable(int(write.groups[group].stripe), sharing.AllSlots&^slots)
@@ -92,7 +99,6 @@ func (w *world) truncateDisks(machines []*machine, keptCounts []int, isWipe bool
 			m.incarnation++
 		}
 	}
-	return true
 }
 
 // listDestroyedSlots returns, for each affected write that is not superseded, the

@@ -42,6 +42,8 @@ type endpoint struct {
 	isExchanging bool
 	// beforeSend, if set, may kill the process before each message.
 	beforeSend func()
+	// beforeRequest, unless nil, follows beforeSend. It can also end the process.
+	beforeRequest func(*exchange)
 }
 
 func (w *world) newEndpoint(host hostIndex) *endpoint {
@@ -133,6 +135,11 @@ func (e *endpoint) SendWithin(slack transport.Slack, node placement.NodeID, mess
 	x := &exchange{caller: e, target: node, messageType: protocol.Type(messageType), body: bytes.Clone(body), onReply: onReply}
 	if slack.Send > 0 {
 		x.batchDelay = e.world.drawDuration(slack.Send)
+	}
+	if e.beforeRequest != nil {
+		if e.beforeRequest(x); e.isDead {
+			return
+		}
 	}
 	e.Connect(node)
 	e.world.checker.checkRequest(x)

@@ -97,7 +97,7 @@ func (c *client) readVersion(path *pathRecord, operation *history.Operation, tim
 // checkRetention inspects the retained versions of the chosen state that follows path.chosen.
 func (c *checker) checkRetention(path *pathRecord, state *register.State) {
 	w, limit := c.world, uint64(c.world.policy.MaxVersions)
-	if len(state.Retained) > int(limit) {
+	if len(state.Retained) > int(limit)+path.countPinnedVersions(state) {
 		c.reportViolation(errDivergentState, "%s retains %d versions under a limit of %d", path.name, len(state.Retained), limit)
 	}
 	for _, version := range state.Retained {
@@ -113,6 +113,7 @@ func (c *checker) checkRetention(path *pathRecord, state *register.State) {
 			w.counters[counterEvictions]++
 		case value == nil && w.mayExpireVersions():
 			w.counters[counterVersionExpiries]++
+		case value != nil && path.isLostVersion(value):
 		case value == nil || !value.HasSecret() && !path.mayBeErased:
 			c.reportViolation(errErasedCurrent, "version %d of %s is erased within the limit", previous.Version, path.name)
 		case value.WriteID != previous.WriteID:
@@ -140,7 +141,7 @@ func (c *client) checkVersionAvailability() {
 		for _, version := range path.chosen.State.Retained {
 			pendingCount++
 			c.runVersionRequest(path, history.Get, version.Version, defaultTimeout, func(outcome history.Outcome) {
-				if pendingCount--; outcome == history.Refused {
+				if pendingCount--; outcome == history.Refused && !path.isLostVersion(&version.Value) {
 					w.checker.reportViolation(errUnavailable, "get of version %d of %s is refused", version.Version, path.name)
 				}
 			})

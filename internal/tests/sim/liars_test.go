@@ -8,6 +8,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 )
 
@@ -97,6 +98,11 @@ func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
 			changed.Accepted, changed.Certificate = &forged, []byte(clientCertificate)
 		}
 		return changed
+	case *register.ItemReport:
+		key := decodeRequest[register.ItemCheckRequest](x).Key
+		position := placement.GetPositions(key, x.target.Group).FindPosition(x.target.Member)
+		claimed := sharing.SlotSet(0).Add(sharing.Slot(position % placement.SlotsPerStripe))
+		return &register.ItemReport{Epoch: reply.Epoch, Slots: claimed}
 	case *register.SubmitReply:
 		changed := *reply
 		changed.Outcome = register.Outcome{Status: drawElement(w, []register.Status{register.StatusApplied, register.StatusUnavailable, register.StatusFenced})}

@@ -56,25 +56,7 @@ func (w *world) loseRefresh(path *pathRecord) {
 	}
 }
 
-// getBlockingVersion returns that of a put of path. A contended put runs no ballot until it is its own delegate.
-func (w *world) getBlockingVersion(path *pathRecord, isContended bool) (version uint64) {
-	c := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
-	if isContended {
-		w.contentionHintRate = 1
-	}
-	c.startTask(func() {
-		ctx, cancel := c.WithTimeout(context.Background(), defaultTimeout)
-		defer cancel()
-		command := register.Command{Kind: register.CommandPut, Policy: w.policy, Birth: c.newTimestamp(0)}
-		_, _ = w.entropy.Read(command.WriteID[:]) // ChaCha8 never fails.
-		version = c.attemptWrite(ctx, path, command, 1).BlockingVersion
-	})
-	w.runFor(time.Minute) // No delegate runs the command after that time.
-	w.contentionHintRate = 0
-	return version
-}
-
-func TestLostRefreshKeepsItsVersionUntilADestroy(t *testing.T) {
+func TestLostRefreshKeepsItsVersionAndBlocksNoWrite(t *testing.T) {
 	t.Parallel()
 	for name, versionCount := range map[string]int{"latest": 1, "retained": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -103,12 +85,8 @@ func TestLostRefreshKeepsItsVersionUntilADestroy(t *testing.T) {
 			w.startWorkers()
 			w.runFor(time.Minute)
 			require.Equal(t, history.Succeeded, runRequest(history.Get, 1), "the read after the ballots of the workers")
-			putOutcome := runRequest(history.Put, 0)
+			require.Equal(t, history.Succeeded, runRequest(history.Put, 0))
 			require.Equal(t, history.Succeeded, runRequest(history.Get, 1), "the read after a put")
-			require.NotEqual(t, history.Succeeded, putOutcome)
-			for _, isContended := range []bool{false, true} {
-				require.EqualValues(t, 1, w.getBlockingVersion(path, isContended), "isContended is %t", isContended)
-			}
 
 			require.Equal(t, history.Succeeded, runRequest(history.Destroy, 1))
 			require.Equal(t, history.Succeeded, runRequest(history.Put, 0))

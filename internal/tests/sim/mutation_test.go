@@ -37,7 +37,7 @@ var mutations = []struct {
 		{"core/register/evidence.go", "c.isReplicated = e.layout.IsWriteQuorum(voters)", "c.isReplicated = true"},
 	}, errStaleQuorum},
 	{"catch up without accepted proposals", []replacement{
-		{"redundancy/catchup/claims.go", "proved.MergeProposal(proposal, donated.SourceGroup)", ""},
+		{"redundancy/catchup/claims.go", "proved.MergeProposal(proposal)", ""},
 	}, errStaleQuorum},
 	{"recover a group from its own disks", []replacement{
 		{"redundancy/catchup/donors.go", "listPartners(clusterMap, r.Self.Group)", "nil"},
@@ -80,11 +80,20 @@ var mutations = []struct {
 		{"core/register/evidence.go", "ownHistory, e.selection.Version)", "ownHistory, 0)"},
 	}, errNotLinearizable},
 	{"history: commit a lost refresh by a ballot", []replacement{
-		{"core/register/retained_check.go", "value.RefreshedAt != 0 && !p.isCommitWitnessed(value.WriteID)", "false"},
+		{"core/register/verification.go", "if source.Version != state.Version {", "if false {"},
 	}, errUnavailable},
 	{"history: learn the commit of a lost refresh", []replacement{
 		{"core/register/learner.go", "value.RefreshedAt != 0 && !committed.HasWrite(value.WriteID)", "false"},
 	}, errUnavailable},
+	{"lost write: commit a put without its predecessor", []replacement{
+		{"core/register/verification.go", "\tstate.pinPredecessors()\n", "\tstate.Predecessors.IsUnverified = true\n"},
+	}, errErasedCurrent},
+	{"lost write: keep a refresh without items", []replacement{
+		{"core/register/verification.go", "\tp.verifyRefresh(state, state.Version)\n", ""},
+	}, errLostWriteSaved},
+	{"lying holder: believe each item report", []replacement{
+		{"core/register/itemcheck.go", "(reported &^ repeated).All()", "(reported &^ reported &^ repeated).All()"},
+	}, errLostWriteSaved},
 	{"liar: believe one commit in a read", []replacement{
 		{"core/register/evidence.go", "isWitnessed(c.committers)", "c.committers != (placement.VoterSet{})"},
 	}, errNotLinearizable},
@@ -126,8 +135,8 @@ var directedTests = map[string]directedTest{
 	},
 	"lost group: count it as a donor":             {"redundancy/catchup", "TestRemovedGroupIsNoDonorOfAnInheritance"},
 	"region: recover from any partner":            {"redundancy/catchup", "TestGroupOfAPairWaitsForItsPartner"},
-	"history: commit a lost refresh by a ballot":  {"tests/sim", "TestLostRefreshKeepsItsVersionUntilADestroy"},
-	"history: learn the commit of a lost refresh": {"tests/sim", "TestLostRefreshKeepsItsVersionUntilADestroy"},
+	"history: commit a lost refresh by a ballot":  {"tests/sim", "TestLostRefreshKeepsItsVersionAndBlocksNoWrite"},
+	"history: learn the commit of a lost refresh": {"tests/sim", "TestLostRefreshKeepsItsVersionAndBlocksNoWrite"},
 }
 
 // writeOverlay returns the file for the -overlay flag that applies replacements.
@@ -198,7 +207,7 @@ func planSearch(name string, expected error) (arguments []string, failurePattern
 	firstSeed := map[string]int{
 		"rollback": firstRollbackSeed, "map change": firstMoveSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed,
 		"region":  firstRegionSeed,
-		"history": firstHistorySeed,
+		"history": firstHistorySeed, "lost write": firstLostWriteSeed, "lying holder": firstLiarSeed + firstLostWriteSeed,
 	}[scenario]
 	seeds := fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount)
 	return []string{"-run", "^TestSeeds$", ".", "-seeds", seeds, "-max-failures", "1", "-class", expected.Error()},

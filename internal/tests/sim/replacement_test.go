@@ -12,8 +12,8 @@ import (
 )
 
 // Three groups return from snapshots while the accepts of a put are delayed, so only the fourth accepts it.
-// They then hold its proposal without a mark, as after a lying donor or an upgrade.
-func TestAcknowledgedVersionStaysCommittedBelowAPutWithoutItems(t *testing.T) {
+// They then copy its proposal, as in a recovery.
+func TestAcknowledgedVersionIsKeptAndRepairedBelowAPutWithoutItems(t *testing.T) {
 	t.Parallel()
 	const recoveryTime = 8 * time.Second
 	w := newWorld(runOptions{seed: firstWorkerlessOffset})
@@ -57,6 +57,7 @@ func TestAcknowledgedVersionStaysCommittedBelowAPutWithoutItems(t *testing.T) {
 	w.runFor(time.Second)
 	source := getRecord(w.getMachine(layout.GetNode(0, 0)))
 	require.NotNil(t, source.Accepted)
+	w.paths[0].lostWrite = &lostWrite{id: source.Accepted.State.WriteID, predecessor: source.Committed.State.WriteID}
 	for _, group := range layout.Primaries[1:] {
 		for _, m := range w.listMachines(group, placement.AllMembers) {
 			require.Nil(t, getRecord(m).Accepted)
@@ -68,7 +69,7 @@ func TestAcknowledgedVersionStaysCommittedBelowAPutWithoutItems(t *testing.T) {
 		for stripe := range layout.Primaries {
 			for position := range placement.SlotsPerStripe {
 				m := w.getMachine(layout.GetNode(stripe, position))
-				require.EqualValues(t, 1, getRecord(m).Committed.State.Version, "node %v %s", m.id, step)
+				require.True(t, new(getRecord(m)).Committed.State.HasWrite(source.Committed.State.WriteID), "node %v %s", m.id, step)
 				require.True(t, m.life.replica.HasItem(source.Committed.State.WriteID), "node %v %s", m.id, step)
 			}
 		}
@@ -81,6 +82,7 @@ func TestAcknowledgedVersionStaysCommittedBelowAPutWithoutItems(t *testing.T) {
 	w.replaceMachines([]*machine{w.getMachine(layout.GetNode(1, 0))})
 	expectFirstVersion("after the repair of a lost disk")
 
+	require.True(t, w.paths[0].chosen.State.IsLost)
 	require.Equal(t, history.Refused, newClient().runUntilReturn(history.Get).Outcome)
 	require.Equal(t, history.Succeeded, newClient().runUntilReturn(history.Put).Outcome)
 	require.EqualValues(t, 3, newClient().runUntilReturn(history.Get).Version)

@@ -169,6 +169,9 @@ func runSeed(options runOptions) (result runResult) {
 	}()
 	w.startCluster()
 	w.selectLiars()
+	if options.hasLostWrite() {
+		w.loseUnfinishedWrite()
+	}
 	for index := range w.clientCount {
 		w.startClient(w.getClientHost(index))
 	}
@@ -195,6 +198,7 @@ func runSeed(options runOptions) (result runResult) {
 	w.runFor(2 * time.Second)
 	w.checkOperationsReturn()
 	w.waitForConvergence(w.findDivergence)
+	w.checkLostWriteDecision()
 	w.checkSpareRelease()
 	if w.checker.violation == nil {
 		w.checkAvailability()
@@ -220,7 +224,7 @@ func (w *world) checkOperationsReturn() {
 }
 
 func (w *world) startCluster() {
-	if w.startNodes(); !w.isWorkerless() {
+	if w.startNodes(); !w.isWorkerless() && !w.hasLostWrite() {
 		w.startWorkers()
 	}
 }
@@ -277,6 +281,9 @@ func newWorld(options runOptions) *world {
 	}
 	if w.drawParameters(); options.getScenario() >= firstLossSeed {
 		w.reserveLostGroup()
+	}
+	if options.hasLostWrite() {
+		w.clockRate = 1 // Otherwise the nodes commit the write before it loses its items.
 	}
 	if options.hasHistory() {
 		w.drawPolicy()

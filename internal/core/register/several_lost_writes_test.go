@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/core/protocol"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // makeEarlierPut returns a proposal between the committed and the late one, whose write has no items.
@@ -45,13 +43,9 @@ func (w *lateWrite) acceptEarlierPut(t *testing.T, proposal *Proposal, stripes .
 // restartGroups merges the records of all groups into the groups of stripes, one after the other.
 func (w *lateWrite) restartGroups(stripes ...int) {
 	for _, stripe := range stripes {
-		for donorStripe, donor := range w.layout.Primaries {
+		for donorStripe := range w.layout.Primaries {
 			donated := w.records[w.layout.GetNode(donorStripe, 0)]
-			donated.AttributeToDonor(donor, w.layout.Primaries[stripe])
-			w.updateRecords(func(record *Record) {
-				record.Merge(&donated)
-				record.MergeSourceGroup(&donated)
-			}, stripe)
+			w.updateRecords(func(record *Record) { record.Merge(&donated) }, stripe)
 		}
 	}
 }
@@ -61,7 +55,7 @@ func (w *lateWrite) restartGroups(stripes ...int) {
 func (w *lateWrite) loseTwoWrites(t *testing.T, isEarlierVoteLost bool, restarts []int) {
 	t.Helper()
 	if earlier := w.makeEarlierPut(); isEarlierVoteLost {
-		w.updateRecords(func(record *Record) { record.MergeProposal(earlier, &w.layout.Primaries[1]) }, 0, 1, 2, 3)
+		w.updateRecords(func(record *Record) { record.MergeProposal(earlier) }, 0, 1, 2, 3)
 	} else {
 		w.acceptEarlierPut(t, earlier, 1)
 	}
@@ -70,7 +64,7 @@ func (w *lateWrite) loseTwoWrites(t *testing.T, isEarlierVoteLost bool, restarts
 	w.restartGroups(restarts...)
 }
 
-func TestBallotOmitsTwoRefreshesButNotTwoPuts(t *testing.T) {
+func TestTwoLostWritesBlockNoBallot(t *testing.T) {
 	for _, isEarlierVoteLost := range []bool{false, true} {
 		for _, restarts := range [][]int{{}, {2}, {2, 3}, {1, 2, 3}, {0, 1, 2, 3}, {3, 2, 1, 0, 3, 2, 1}} {
 			t.Run(fmt.Sprint(isEarlierVoteLost, restarts), func(t *testing.T) {
@@ -81,14 +75,14 @@ func TestBallotOmitsTwoRefreshesButNotTwoPuts(t *testing.T) {
 
 				w = startLateWrite(t)
 				w.loseTwoWrites(t, isEarlierVoteLost, restarts)
-				w.expectUnresolvedWrite(t, &w.accept.Proposal)
+				w.expectLostPut(t, 2)
 			})
 		}
 	}
 }
 
 // The first group alone accepts both refreshes, and returns from a snapshot between them.
-func TestBallotOmitsARestoredVoteBelowACopyFromItsOwnGroup(t *testing.T) {
+func TestBallotRevertsARestoredVoteBelowACopyFromItsOwnGroup(t *testing.T) {
 	w := startLateRefresh(t, false)
 	w.acceptEarlierPut(t, w.makeEarlierPut(), 0)
 	snapshot := w.records[w.layout.GetNode(0, 0)]
@@ -100,39 +94,6 @@ func TestBallotOmitsARestoredVoteBelowACopyFromItsOwnGroup(t *testing.T) {
 	w.restartGroups(0, 1)
 	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
 	w.expectSecret(t, "the read", "first")
-}
-
-func TestBallotAdoptsASignedFallbackOfOneVoter(t *testing.T) {
-	w := startLateRefresh(t, false)
-	node := w.layout.GetNode(1, 0)
-	record := w.records[node]
-	earlier := record.Committed
-	earlier.Ballot.Proposer++
-	earlier.State.Fence++
-	record.MergeProposal(&earlier, nil)
-	w.records[node] = record
-	w.loseStripes(3)
-	w.deliverAccepts(placement.StripeCount)
-	w.copyProposal(w.layout.Primaries[1:]...)
-	result := w.runBallot(Command{Kind: CommandFence})
-	require.True(t, result.IsChosen)
-	require.Equal(t, earlier.State, result.Proposal.State)
-}
-
-func TestUnprovedDisplacedProposalOfADonorRemovesTheFallback(t *testing.T) {
-	record := Record{Accepted: makeProposal(5), IsInherited: true, SourceGroup: new(placement.GroupID(1))}
-	donor := record
-	require.False(t, record.MergeSourceGroup(&donor))
-	donor.Displaced = makeProposal(4)
-	require.True(t, record.MergeSourceGroup(&donor))
-	require.Nil(t, record.GetFallback())
-}
-
-func TestAcceptRemovesADisplacedVote(t *testing.T) {
-	record := Record{Accepted: makeProposal(5), IsInherited: true, SourceGroup: new(placement.GroupID(1)), Displaced: makeProposal(4)}
-	require.True(t, record.Accept(makeProposal(5)))
-	require.Nil(t, record.SourceGroup)
-	require.Nil(t, record.Displaced)
 }
 
 // Three groups choose the earlier put, which then loses its items.
@@ -148,7 +109,7 @@ func TestBallotKeepsAChosenPutBelowALatePut(t *testing.T) {
 			w.updateRecords(func(record *Record) { *record = snapshot }, stripe)
 			w.restartGroups(stripe)
 		}
-		require.Zero(t, w.runBallot(Command{Kind: CommandFence}).Proposal, "rollbacks %v", rollbacks)
+		w.expectLostPut(t, 2)
 	}
 }
 
@@ -164,39 +125,27 @@ func (w *lateWrite) loseThreeWrites(t *testing.T) {
 	w.deliverAccepts(1)
 }
 
-func TestBallotOmitsThreeRefreshesWithoutItems(t *testing.T) {
+func TestBallotRevertsThreeRefreshesWithoutItems(t *testing.T) {
 	w := startLateRefresh(t, false)
 	w.loseThreeWrites(t)
 	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
 	w.expectFirstVersion(t)
 }
 
-func TestNoneOfThreeLatePutsCommitsWithoutItems(t *testing.T) {
+func TestThreeLostPutsBlockNoBallot(t *testing.T) {
 	w := startLateWrite(t)
 	w.loseThreeWrites(t)
 	w.restartGroups(2, 3)
-	w.expectUnresolvedWrite(t, &w.accept.Proposal)
+	w.expectLostPut(t, 2)
 }
 
-func TestPutOfOneGroupWithoutItemsBlocksItsPathAfterARestart(t *testing.T) {
+func TestPutOfOneGroupWithoutItemsBlocksNoBallotAfterARestart(t *testing.T) {
 	w := startLateWrite(t)
 	w.loseStripes(3)
 	w.deliverAccepts(1)
 	w.restartGroups(1, 2)
-	result := w.runBallot(Command{Kind: CommandFence})
-	knownbugtest.ExpectSymptom(t, "displaced-put-without-items-blocks-path", !result.IsChosen && !result.IsPreempted, "IsChosen is %t", result.IsChosen)
 	require.EqualValues(t, 2, w.runRead().UnreadableVersion)
-	w.expectUnresolvedWrite(t, &w.accept.Proposal)
-}
-
-func TestBallotSkipsAVoteOnlyWithAWriteQuorumOfOtherPromises(t *testing.T) {
-	w := startLateRefresh(t, false)
-	w.loseStripes(3)
-	w.deliverAccepts(1)
-	w.isLost = func(node placement.NodeID, request protocol.Request) bool {
-		return node.Group == w.layout.Primaries[3] && request.GetType() == protocol.TypePrepare
-	}
-	require.False(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
+	w.expectLostPut(t, 2)
 }
 
 // Three groups choose a fence, and the first of them then accepts the late refresh.
@@ -216,6 +165,8 @@ func TestBallotKeepsAChosenFenceBelowALostRefresh(t *testing.T) {
 			w.updateRecords(func(record *Record) { *record = snapshot }, stripe)
 			w.restartGroups(stripe)
 		}
-		require.Equal(t, earlier.State, w.runBallot(Command{Kind: CommandFence}).Proposal.State, "rollbacks %v", rollbacks)
+		state := w.commitState(t, Command{Kind: CommandFence})
+		require.Equal(t, earlier.State.Value, state.Value, "rollbacks %v", rollbacks)
+		require.Equal(t, earlier.State.Fence, state.Fence, "rollbacks %v", rollbacks)
 	}
 }

@@ -1,0 +1,272 @@
+package register
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
+)
+
+// recheckInterval, in microseconds, postpones the expiry of a pinned version whose successor may yet be verified.
+const recheckInterval Timestamp = 60_000_000
+
+// Predecessors holds what a state needs if its unfinished writes lose their items. A write is unfinished until a
+// ballot has seen witnesses of its commit.
+//
+// Invariant: a state with an unfinished write names the write that it replaces, unless a client has ended that
+// version. A ballot can therefore commit any state that it adopts: see [Proposer.verifyUnfinishedWrites].
+//
+// No node keeps an item because of Evicted or Sources. [State.AllWrites] alone says which items a chosen state needs.
+// Copies share both slices, which are never modified in place.
+type Predecessors struct {
+	// IsRecorded is false if the puts and refreshes of the state have a record format below 9.
+	IsRecorded bool
+	// FirstUnfinishedVersion is 0 if no put is unfinished. Otherwise it is 1 above the version of the last finished
+	// put. That version, and each later one below the latest, is a predecessor.
+	FirstUnfinishedVersion uint64
+	// IsUnverified is true if a ballot has found no evidence of the items of the latest version. Its predecessors
+	// are then pinned: they are retained, whatever the version limit and their ExpiresAt.
+	IsUnverified bool
+	// Evicted holds the predecessors that are not retained, in descending order of version.
+	Evicted []RetainedVersion
+	// Sources has one element for each version whose write is an unfinished refresh.
+	Sources []RefreshSource
+}
+
+// Code implements [codec.Message]. [History] codes IsRecorded.
+func (p *Predecessors) Code(c *codec.Codec) {
+	hasEvicted, hasSources := len(p.Evicted) > 0, len(p.Sources) > 0
+	c.Flags(&p.IsUnverified, &hasEvicted, &hasSources)
+	codec.Uint(c, &p.FirstUnfinishedVersion)
+	if hasEvicted {
+		codec.List(c, &p.Evicted, (*RetainedVersion).Code)
+		c.Require(len(p.Evicted) > 0 && len(p.Evicted) <= MaxVersionCount)
+	}
+	if hasSources {
+		codec.List(c, &p.Sources, (*RefreshSource).Code)
+		c.Require(len(p.Sources) > 0 && len(p.Sources) <= 2*MaxVersionCount+1)
+	}
+}
+
+func (p *Predecessors) isEqual(other *Predecessors) bool {
+	return p.IsRecorded == other.IsRecorded && p.FirstUnfinishedVersion == other.FirstUnfinishedVersion &&
+		p.IsUnverified == other.IsUnverified && slices.Equal(p.Evicted, other.Evicted) &&
+		slices.Equal(p.Sources, other.Sources)
+}
+
+// RefreshSource holds the fields of a [Value] that a refresh has replaced.
+type RefreshSource struct {
+	Version     uint64
+	WriteID     sharing.WriteID
+	RefreshedAt Timestamp
+	Locations   Locations
+}
+
+// Code implements [codec.Message].
+func (s *RefreshSource) Code(c *codec.Codec) {
+	codec.Uint(c, &s.Version)
+	c.Array(s.WriteID[:])
+	codec.Uint(c, &s.RefreshedAt)
+	s.Locations.Code(c)
+}
+
+// AllNamedVersions iterates over [State.AllVersions] and the evicted predecessors, which a ballot may retain again.
+func (s *State) AllNamedVersions() iter.Seq[*Value] {
+	return func(yield func(*Value) bool) {
+		for value := range s.AllVersions() {
+			if !yield(value) {
+				return
+			}
+		}
+		for index := range s.Predecessors.Evicted {
+			if !yield(&s.Predecessors.Evicted[index].Value) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Predecessors) isUnfinished(version uint64) bool {
+	return p.FirstUnfinishedVersion != 0 && version >= p.FirstUnfinishedVersion
+}
+
+// isPredecessor reports whether a ballot must keep the replaced version if the latest one has lost its items.
+func (p *Predecessors) isPredecessor(version *RetainedVersion) bool {
+	return version.HasSecret() && p.isUnfinished(version.Version+1)
+}
+
+// IsPinned reports whether version, an element of h.Retained, outlasts its ExpiresAt.
+func (h *History) IsPinned(version *RetainedVersion) bool {
+	return h.Predecessors.IsUnverified && h.Predecessors.isPredecessor(version)
+}
+
+// IsReplaced reports whether value, a version of s, is neither the latest nor pinned.
+func (s *State) IsReplaced(value *Value) bool {
+	return value.Version != s.Version && (!s.Predecessors.IsUnverified || !s.Predecessors.isUnfinished(value.Version+1))
+}
+
+// hasFinishedWrite reports whether the commit of s ends the predecessors of writeID.
+func (s *State) hasFinishedWrite(writeID sharing.WriteID) bool {
+	value := s.FindWrite(writeID)
+	return value != nil && (!s.Predecessors.IsUnverified || !s.Predecessors.isUnfinished(value.Version))
+}
+
+// startPut makes previousVersion, the latest before a put, a predecessor.
+func (p *Predecessors) startPut(previousVersion uint64) {
+	p.IsRecorded, p.IsUnverified = true, false
+	p.FirstUnfinishedVersion = cmp.Or(p.FirstUnfinishedVersion, previousVersion+1)
+}
+
+// finishPuts ends the predecessors of version. isLatest is true if no later version exists.
+func (p *Predecessors) finishPuts(version uint64, isLatest bool) {
+	if p.FirstUnfinishedVersion = version + 1; isLatest {
+		p.FirstUnfinishedVersion, p.IsUnverified = 0, false
+	}
+	p.Evicted = deleteFromCopy(p.Evicted, func(evicted RetainedVersion) bool { return !p.isPredecessor(&evicted) })
+}
+
+// addEvicted records version, which a put or an expiry has removed from the retained ones, if it is a predecessor.
+func (p *Predecessors) addEvicted(version *RetainedVersion) {
+	if p.isPredecessor(version) {
+		p.Evicted = p.mergeVersions(p.Evicted, []RetainedVersion{*version})
+	}
+}
+
+// mergeVersions returns both lists in descending order of version. Beyond [MaxVersionCount] it omits the lowest
+// versions, except for the lowest predecessor, which may be the only acknowledged one.
+func (p *Predecessors) mergeVersions(first, second []RetainedVersion) []RetainedVersion {
+	merged := slices.Concat(first, second)
+	slices.SortStableFunc(merged, func(a, b RetainedVersion) int { return cmp.Compare(b.Version, a.Version) })
+	merged = slices.CompactFunc(merged, func(a, b RetainedVersion) bool { return a.Version == b.Version })
+	for len(merged) > MaxVersionCount {
+		index := len(merged) - 1
+		if p.isPredecessor(&merged[index]) {
+			index--
+		}
+		merged = slices.Delete(merged, index, index+1)
+	}
+	return merged
+}
+
+// pinPredecessors retains every predecessor until a ballot verifies the latest version, or a client ends it.
+func (s *State) pinPredecessors() {
+	s.setRetained(s.Predecessors.mergeVersions(s.Retained, s.Predecessors.Evicted))
+	s.Predecessors.IsUnverified, s.Predecessors.Evicted = true, nil
+}
+
+// restartPinnedRetention gives each pinned version its whole retention time from now. A put or a destroy that
+// ends the pin could otherwise make the only readable version expire at once.
+func (s *State) restartPinnedRetention(now Timestamp) {
+	if !s.Predecessors.IsUnverified {
+		return
+	}
+	s.Retained = slices.Clone(s.Retained)
+	for index := range s.Retained {
+		if version := &s.Retained[index]; s.IsPinned(version) && now > version.ReplacedAt {
+			version.ExpiresAt += now - version.ReplacedAt
+		}
+	}
+}
+
+// removeEndedPredecessors removes the predecessors that have no secret, and all those of an erased latest version.
+func (s *State) removeEndedPredecessors() {
+	predecessors := &s.Predecessors
+	if s.IsErased() {
+		predecessors.finishPuts(s.Version, true)
+	}
+	predecessors.Evicted = deleteFromCopy(predecessors.Evicted, func(v RetainedVersion) bool { return !v.HasSecret() })
+	predecessors.Sources = deleteFromCopy(predecessors.Sources, func(source RefreshSource) bool {
+		for value := range s.AllNamedVersions() {
+			if value.Version == source.Version {
+				return !value.HasSecret()
+			}
+		}
+		return true
+	})
+}
+
+// findSource returns nil unless the write of version is an unfinished refresh.
+func (p *Predecessors) findSource(version uint64) *RefreshSource {
+	index := slices.IndexFunc(p.Sources, func(source RefreshSource) bool { return source.Version == version })
+	if index < 0 {
+		return nil
+	}
+	return &p.Sources[index]
+}
+
+// IsUnfinishedRefresh reports whether s names the source of the write of value, one of its versions.
+func (s *State) IsUnfinishedRefresh(value *Value) bool {
+	return s.Predecessors.findSource(value.Version) != nil
+}
+
+// addSource records the write of value, which a refresh replaces, unless its version has a source.
+func (p *Predecessors) addSource(value *Value) {
+	if p.IsRecorded = true; p.findSource(value.Version) == nil {
+		p.Sources = append(slices.Clip(p.Sources), RefreshSource{
+			Version: value.Version, WriteID: value.WriteID, RefreshedAt: value.RefreshedAt, Locations: value.Locations,
+		})
+	}
+}
+
+func (p *Predecessors) removeSource(version uint64) {
+	p.Sources = deleteFromCopy(p.Sources, func(source RefreshSource) bool { return source.Version == version })
+}
+
+// applyRefresh gives the version of command.PreviousWriteID, which s must have, the write of command.
+func (s *State) applyRefresh(command *Command) {
+	s.Predecessors.addSource(s.FindWrite(command.PreviousWriteID))
+	s.updateWrite(command.PreviousWriteID, func(value *Value) {
+		value.OriginalWriteID = value.GetPayloadWriteID()
+		value.WriteID, value.RefreshedAt, value.Locations = command.WriteID, max(command.IssuedAt, 1), command.Locations
+	})
+}
+
+// revertRefresh replaces the unfinished refresh writeID by its source. Every read keeps its result.
+func (s *State) revertRefresh(writeID sharing.WriteID, source RefreshSource) {
+	s.updateWrite(writeID, func(value *Value) {
+		value.WriteID, value.RefreshedAt, value.Locations = source.WriteID, source.RefreshedAt, source.Locations
+		if source.RefreshedAt == 0 {
+			value.OriginalWriteID = sharing.WriteID{}
+		}
+	})
+	s.Predecessors.removeSource(source.Version)
+	s.markDecision(writeID, true)
+}
+
+// markDecision sets [Decision.IsUnverified] of the command writeID, if s has its decision.
+func (s *State) markDecision(writeID sharing.WriteID, isUnverified bool) {
+	tag := getTag(writeID)
+	index := slices.IndexFunc(s.Decisions, func(decision Decision) bool { return decision.Tag == tag })
+	if index >= 0 && s.Decisions[index].IsUnverified != isUnverified {
+		s.Decisions = slices.Clone(s.Decisions)
+		s.Decisions[index].IsUnverified = isUnverified
+	}
+}
+
+// RevokesWriteOf reports whether s, a later state, shows that a write which earlier treats as saved is not.
+func (s *State) RevokesWriteOf(earlier *State) bool {
+	if value := s.FindVersion(earlier.Version); value != nil && value.IsLost && !earlier.IsLost {
+		return true
+	}
+	return slices.ContainsFunc(s.Decisions, func(decision Decision) bool {
+		isRevoked := decision.IsUnverified
+		decision.IsUnverified = false
+		return isRevoked && slices.Contains(earlier.Decisions, decision)
+	})
+}
+
+// deleteFromCopy is [slices.DeleteFunc] that leaves elements unchanged. It returns nil for no element, as a
+// decoding does.
+func deleteFromCopy[T any](elements []T, isDeleted func(T) bool) (kept []T) {
+	if !slices.ContainsFunc(elements, isDeleted) {
+		return elements
+	}
+	for _, element := range elements {
+		if !isDeleted(element) {
+			kept = append(kept, element)
+		}
+	}
+	return kept
+}
