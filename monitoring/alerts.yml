@@ -111,7 +111,7 @@ groups:
       - alert: SharevaultRequestsFailing
         expr: >-
           sum by (instance) (rate(sharevault_gateway_requests_total{outcome=~"unavailable|indeterminate|overloaded"}[5m]))
-          / sum by (instance) (rate(sharevault_gateway_requests_total{outcome!~"denied|invalid|unsupported|rate-limited"}[5m])) > 0.01
+          / sum by (instance) (rate(sharevault_gateway_requests_total{outcome!~"abandoned|denied|invalid|unsupported|rate-limited"}[5m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Gateway {{ $labels.instance }} fails over 1% of its requests."}

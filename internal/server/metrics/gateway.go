@@ -31,7 +31,10 @@ const (
 	operationOther  = "other"
 )
 
-// outcome is a value of the label "outcome": an error class of the gateway, or success.
+// outcomeAbandoned replaces a timed failure for which [isAbandoned] is true.
+const outcomeAbandoned = "abandoned"
+
+// outcome is a value of the label "outcome": an error class of the gateway, success, or outcomeAbandoned.
 type outcome struct {
 	name string
 	// isTimed is false if the request did not reach the cluster. Its short duration
@@ -48,6 +51,7 @@ var outcomes = [...]outcome{
 	{name: "unavailable", isTimed: true, isFailure: true},
 	{name: "indeterminate", isTimed: true, isFailure: true},
 	{name: "overloaded", isFailure: true},
+	{name: outcomeAbandoned},
 	{name: "rate-limited"},
 	{name: "denied"},
 	{name: "unsupported"},
@@ -150,12 +154,16 @@ func (h *gatewayHandler) ServeHTTP(writer http.ResponseWriter, request *http.Req
 
 func (h *gatewayHandler) measureRequest(writer http.ResponseWriter, request *http.Request) {
 	series, startedAt := h.selectSeries(request), time.Now()
+	request, body := watchUpload(request)
 	h.api.ServeHTTP(writer, request)
-	index := 0
+	index, duration := 0, time.Since(startedAt)
 	if classes := writer.Header()[gateway.ErrorClassHeader]; len(classes) > 0 {
 		index = findOutcome(classes[0])
 	}
-	result, duration := outcomes[index], time.Since(startedAt)
+	if outcomes[index].isFailure && outcomes[index].isTimed && isAbandoned(request, body, duration) {
+		index = findOutcome(outcomeAbandoned)
+	}
+	result := outcomes[index]
 	if series.counts[index].Inc(); result.isTimed {
 		series.duration.Observe(duration.Seconds())
 	}

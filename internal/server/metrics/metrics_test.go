@@ -1,13 +1,19 @@
 package metrics
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/iotest"
+	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -27,6 +33,10 @@ func createTokenFile(t testing.TB, content string) TokenFile {
 // newTestGateway answers with the error class in the URL's query.
 func newTestGateway(tokens TokenFile, readinessProblem string) http.Handler {
 	api := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body) // The query states the result.
+		if delay, err := time.ParseDuration(request.Header.Get("Delay")); err == nil {
+			time.Sleep(delay)
+		}
 		if class := request.URL.RawQuery; class != "" {
 			writer.Header().Set(gateway.ErrorClassHeader, class)
 		}
@@ -110,4 +120,26 @@ func TestScrapeHasTheReadCounts(t *testing.T) {
 	if expected := "sharevault_gateway_degraded_reads_total 7"; !strings.Contains(body, expected) {
 		t.Errorf("scrape lacks %q", expected)
 	}
+}
+
+func TestOnlyRequestsThatCallersAwaitCountAsFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		const url = "/v1/secret/data/path?unavailable"
+		late := httptest.NewRequestWithContext(canceled, http.MethodPut, url, http.NoBody)
+		late.Header.Set("Delay", minFailureWait.String())
+		handler := newTestGateway(createTokenFile(t, firstToken), "")
+		for _, request := range []*http.Request{
+			httptest.NewRequestWithContext(canceled, http.MethodPut, url, strings.NewReader("{}")),
+			httptest.NewRequestWithContext(t.Context(), http.MethodPut, url, iotest.ErrReader(os.ErrDeadlineExceeded)),
+			httptest.NewRequestWithContext(t.Context(), http.MethodPut, url, strings.NewReader("{}")),
+			late,
+		} {
+			handler.ServeHTTP(httptest.NewRecorder(), request)
+		}
+		body := sendRequest(handler, http.MethodGet, MetricsPath, firstToken).Body.String()
+		require.Contains(t, body, RequestCountName+`{operation="write",outcome="abandoned"} 2`+"\n")
+		require.Contains(t, body, RecentCountName+`{operation="write",result="failed"} 2`+"\n")
+	})
 }
