@@ -11,6 +11,7 @@ Model testers wrote these scripts. Neither the build nor the tests use them, and
 |`upgrade/`|[Upgrades](../upgrade-check.md) a deployed cluster of an earlier release by the changelog, and checks it|
 |`machine-time/`|Samples a machine's CPU, disk and network counters, and attributes the slowest reads, for [the full-size table](../where-the-time-goes.md)|
 |`harnesses/`|Loads and checkers|
+|`move-reads.pml`|The Spin model of a [rejected design](../bugs/region-outage-during-move-stops-reads.md)|
 |`suspension/`|Spin models of [region failover](../region-failover.md)|
 
 Run `SOURCE_DIRECTORY=$PWD journal/_scripts/finds/NAME/run.sh BINARY` from the project's root. Exit code 0 means right behaviour, 1 the bug, and 2 a failed set-up. `CONTROL=1` omits the trigger of a find. Some scripts need root, and one needs the program of 669c360 in `RELEASED_BINARY`.

@@ -43,7 +43,7 @@ func (i *installation) runPass(ctx context.Context, isCounted nodeFilter) (surve
 		}
 		topology := &i.quorum.Topology
 		required := topology.SelectGroups(i.clusterMap, i.requiredSites)
-		return topology.IsTolerable(topology.SelectSites(i.clusterMap, isMissing)) &&
+		return topology.IsTolerable(topology.SelectMissingSites(i.clusterMap, isMissing)) &&
 			!hasPresentGroup(i.clusterMap, func(group placement.GroupID) bool {
 				return required.Contains(group) && isMissing(group)
 			})

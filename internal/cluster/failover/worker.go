@@ -16,6 +16,7 @@ const (
 	idleInterval = 5 * time.Second
 	// competitorSurveyCount surveys are the time that a worker leaves to one that has begun a term.
 	competitorSurveyCount = 3
+	flappingWindow        = time.Minute
 	// termRandomBitCount low bits distinguish the terms of different workers.
 	termRandomBitCount = 32
 )
@@ -24,16 +25,22 @@ const (
 type Timeouts struct {
 	// Failure is the time for which a site is down before it is suspended.
 	Failure time.Duration
-	// Recovery is the time for which a suspension stays open after its last need, so that a flapping region
-	// causes one failover.
+	// Recovery is the time for which a suspension stays open after its last need. It is short, because the
+	// suspended sites lack the writes of the pairs until it has closed, and no other region can fail over.
 	Recovery time.Duration
+	// FlappingRecovery replaces Recovery for sites that are suspended again within flappingWindow, so that a flapping
+	// region causes only two failovers.
+	FlappingRecovery time.Duration
 	// SurveyInterval is the mean time between surveys while a site is down or a state is unfinished.
 	SurveyInterval time.Duration
 }
 
 // GetDefaultTimeouts returns those of a gateway.
 func GetDefaultTimeouts() Timeouts {
-	return Timeouts{Failure: 3 * time.Second, Recovery: 10 * time.Second, SurveyInterval: 500 * time.Millisecond}
+	return Timeouts{
+		Failure: 3 * time.Second, Recovery: time.Second, FlappingRecovery: 10 * time.Second,
+		SurveyInterval: 500 * time.Millisecond,
+	}
 }
 
 // Worker arms, opens and closes the suspensions of a cluster. Any number of workers may run at once: each term is
@@ -49,6 +56,11 @@ type Worker struct {
 	promisedAt, surveyedAt time.Time
 	observed               suspension.Observation
 	downSince              [placement.MaxSiteCount]time.Time
+	// closedAt is the time at which known last stopped being open, for closedSites. isFlapping describes its
+	// latest opening.
+	closedAt    time.Time
+	closedSites placement.SiteSet
+	isFlapping  bool
 }
 
 // Run returns when ctx ends. It sends nothing in a cluster that has never had the goal [placement.GoalRegion].
@@ -107,7 +119,11 @@ func (w *Worker) runStep(ctx context.Context, clusterMap *placement.Map) {
 func (w *Worker) createRequest(clusterMap *placement.Map) *suspension.Request {
 	request := &suspension.Request{Register: w.known}
 	if w.known.State.IsRequired(clusterMap, &w.observed) {
-		request.RequiredMilliseconds = uint16(w.Timeouts.Recovery.Milliseconds())
+		timeout := w.Timeouts.Recovery
+		if w.isFlapping {
+			timeout = max(timeout, w.Timeouts.FlappingRecovery)
+		}
+		request.RequiredMilliseconds = uint16(timeout.Milliseconds())
 	}
 	return request
 }
@@ -116,6 +132,12 @@ func (w *Worker) learnRegister(reported suspension.Register) {
 	previous := w.known
 	if w.known.Merge(&reported); w.known.Promise != previous.Promise {
 		w.promisedAt = w.Runtime.GetTime()
+	}
+	switch wasOpen, isOpen := previous.State.IsOpen(), w.known.State.IsOpen(); {
+	case wasOpen && !isOpen:
+		w.closedAt, w.closedSites = w.Runtime.GetTime(), previous.State.Sites
+	case isOpen && !wasOpen:
+		w.isFlapping = w.known.State.Sites&w.closedSites != 0 && w.Runtime.GetTimeSince(w.closedAt) < flappingWindow
 	}
 	if state := &w.known.State; *state != previous.State {
 		w.Logger.Info("suspension state changed", "term", state.Term>>termRandomBitCount, "phase", state.Phase,
@@ -129,7 +151,12 @@ func (w *Worker) observeGroups(clusterMap *placement.Map, survey Survey) {
 			placement.WriteMemberCount
 	}
 	isRequired := func(_ placement.NodeID, status *suspension.Status) bool { return status.IsRequired }
-	observed := suspension.Observation{DownSites: w.known.State.Topology.SelectSites(clusterMap, isDown)}
+	// A removed group stays in the topology until no site is suspended, so it must not keep one suspended.
+	rangeCounts := clusterMap.CountRanges()
+	var observed suspension.Observation
+	observed.DownSites = w.known.State.Topology.SelectSites(clusterMap, func(group placement.GroupID) bool {
+		return isDown(group) && (!clusterMap.IsRemoved(group) || rangeCounts[group] > 0)
+	})
 	observed.AbsentSites = w.known.State.Topology.SelectSites(clusterMap, func(group placement.GroupID) bool {
 		return isDown(group) && !clusterMap.IsRemoved(group)
 	})

@@ -4,7 +4,8 @@ import "github.com/wayward-custody/sharevault/internal/core/placement"
 
 // Observation is what a worker knows of the groups. It may be wrong, which costs availability only.
 type Observation struct {
-	// DownSites have a group of the topology without 8 caught-up members, and FailedSites have had one for some time.
+	// DownSites have a group of the topology without 8 caught-up members, other than a removed one without key ranges.
+	// FailedSites have had one for some time.
 	DownSites, FailedSites placement.SiteSet
 	// AbsentSites are those of DownSites in which such a group is not removed.
 	AbsentSites placement.SiteSet
@@ -31,7 +32,7 @@ func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (firs
 	if !s.IsArmed() || s.Phase.ChangesTopology() || !s.Topology.IsTolerable(observed.DownSites) {
 		return State{}, false
 	}
-	isRequired, isOpen := s.IsRequired(clusterMap, observed), s.Phase == PhaseOpening || s.Phase == PhaseActive
+	isRequired, isOpen := s.IsRequired(clusterMap, observed), s.IsOpen()
 	// Sites that fail within seconds of each other share a term.
 	if sites := s.Sites | observed.DownSites; isRequired && s.Topology.IsTolerable(sites) {
 		first.Phase, first.Sites = PhaseOpening, sites

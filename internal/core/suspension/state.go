@@ -95,6 +95,9 @@ func (s *State) IsSameAs(other *State) bool { return other != nil && *s == *othe
 // IsArmed reports whether reads need a confirmation.
 func (s *State) IsArmed() bool { return s.TopologyTerm != 0 }
 
+// IsOpen reports whether s has pairs, or leads to them.
+func (s *State) IsOpen() bool { return s.Phase == PhaseOpening || s.Phase == PhaseActive }
+
 // GetSuccessor returns the state that follows the installation of s in its term, if there is one.
 func (s *State) GetSuccessor() (next State, hasSuccessor bool) {
 	switch next = *s; {
@@ -243,6 +246,22 @@ func (t *Topology) SelectSites(
 		}
 	}
 	return sites
+}
+
+// SelectMissingSites returns the sites at which a state is not installed if the groups of isMissing lack it. Those
+// include each removed group.
+//
+// A removed group that still runs may confirm an earlier state, so it counts. But if the removed groups alone are
+// not tolerable, nothing could be installed again, and a site then needs only its remaining groups. Two
+// installations still intersect, because a site without a remaining group is always missing.
+func (t *Topology) SelectMissingSites(clusterMap *placement.Map, isMissing func(placement.GroupID) bool) placement.SiteSet {
+	if t.IsTolerable(t.SelectSites(clusterMap, clusterMap.IsRemoved)) {
+		return t.SelectSites(clusterMap, isMissing)
+	}
+	remaining := t.SelectSites(clusterMap, func(group placement.GroupID) bool { return !clusterMap.IsRemoved(group) })
+	return t.GetSites()&^remaining | t.SelectSites(clusterMap, func(group placement.GroupID) bool {
+		return !clusterMap.IsRemoved(group) && isMissing(group)
+	})
 }
 
 // CountMaxStripes returns the most primary groups of one key range that t has in sites.

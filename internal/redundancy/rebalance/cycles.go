@@ -58,6 +58,15 @@ func (r *runner) planCycleBreaks(ctx context.Context, requiresLostStripe bool) (
 // that break the cycles with a lost stripe. A cycle without such a move must not prevent the rebuild of other secrets.
 func (r *runner) moveLostStripes(ctx context.Context) (cycleBreaks []placement.PlannedMove, err error) {
 	// Any key range can have a stripe that was handed off to a lost group.
+	r.hasDeferredRefresh.Store(false)
+	cycleBreaks, _, err = r.planCycleBreaks(ctx, true)
+	if err != nil || len(cycleBreaks) > 0 || !r.hasDeferredRefresh.Load() {
+		return cycleBreaks, err
+	}
+	if err := r.rebuildLostStripes(ctx, true); err != nil {
+		return nil, err
+	}
+	r.hasRebuiltMovedStripes = true
 	cycleBreaks, _, err = r.planCycleBreaks(ctx, true)
 	return cycleBreaks, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebuild"
 )
 
@@ -34,10 +35,32 @@ func (r *runner) startLostMoves(ctx context.Context, moves []placement.PlannedMo
 	if r.current.SurvivalGoal != placement.GoalRegion || len(pairMoves) == 0 {
 		return r.startMoves(ctx, r.current.Moves, moves)
 	}
+	// A key range that is moving to a removed group may have no pair, and so refuse writes already.
+	rankMove := func(planned placement.PlannedMove) int {
+		if _, isMoving := r.current.FindMove(planned.Range); isMoving {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(pairMoves, func(a, b placement.PlannedMove) int { return rankMove(a) - rankMove(b) })
 	if err := r.startMoves(ctx, r.current.Moves, selectBatch(pairMoves, r.BatchRangeCount)); err != nil {
 		return err
 	}
 	return r.waitForInheritance(ctx)
+}
+
+// deferRefresh reports whether value, whose refresh has failed, must wait for [runner.moveLostStripes]. The refresh
+// that lets one lost stripe move needs the items of the others, and one of those may have left a removed group too.
+// No record tells whether it is rebuilt yet.
+func (r *runner) deferRefresh(value *register.Value) (isDeferred bool) {
+	isLost := func(location register.StripeLocation) bool {
+		return r.current.HasGroup(location.GetHolder()) && r.current.IsRemoved(location.GetHolder())
+	}
+	if !r.needsRebuild || r.hasRebuiltMovedStripes || !slices.ContainsFunc(value.Locations[:], isLost) {
+		return false
+	}
+	r.hasDeferredRefresh.Store(true)
+	return true
 }
 
 // rebuildFirstStripes rebuilds what the unfinished moves have taken from removed groups, if a key range has a

@@ -1,11 +1,15 @@
 package rebalance
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/protocol"
 )
 
 func TestKeyRangeReplacesTwoLostGroupsInTurn(t *testing.T) {
@@ -37,4 +41,19 @@ func TestKeyRangeReplacesTwoLostGroupsInTurn(t *testing.T) {
 	for _, index := range listAllRanges() {
 		require.Zero(t, countRemovedPrimaries(clusterMap, index))
 	}
+}
+
+func TestInheritanceAwaitsNoRemovedTarget(t *testing.T) {
+	r := newLostCycleRunner(t, 5)
+	r.current.StartMove(0, 0, 0)
+	r.current.StartMove(1, 0, 5)
+	var isAsked [6]atomic.Bool
+	r.call = func(_ context.Context, node placement.NodeID, _ protocol.Request, reply codec.Message) error {
+		isAsked[node.Group].Store(true)
+		*reply.(*ScanReply) = ScanReply{MapVersion: r.current.Version, InheritedVersion: r.current.Version}
+		return nil
+	}
+	require.NoError(t, r.waitForInheritance(t.Context()))
+	require.False(t, isAsked[0].Load(), "group 0 is removed")
+	require.True(t, isAsked[5].Load())
 }

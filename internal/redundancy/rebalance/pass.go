@@ -266,6 +266,9 @@ func (p *pass) moveKey(ctx context.Context, move *keyMove) (bulk.Outcome, error)
 		if errors.Is(err, errBallotFailed) {
 			step = register.MoveByCommand
 		}
+		if err != nil && step == register.MoveAfterRefresh && p.deferRefresh(value) {
+			continue
+		}
 		if err != nil {
 			p.recordFailure(ctx, err)
 			p.recordBlockedVersion(entry, step)

@@ -63,6 +63,9 @@ type runner struct {
 	progressCount atomic.Int64
 	// needsRebuild is true until the stripes of the removed groups are rebuilt. It is constant during a pass.
 	needsRebuild bool
+	// hasRebuiltMovedStripes is true once [runner.moveLostStripes] has rebuilt what hasDeferredRefresh waits for.
+	hasRebuiltMovedStripes bool
+	hasDeferredRefresh     atomic.Bool
 	// hasPostponedSecrets is true once the run has left blocked secrets for its last pass.
 	hasPostponedSecrets bool
 
@@ -308,12 +311,16 @@ func (r *runner) finishMoves(ctx context.Context) error {
 	return r.waitForInheritance(ctx)
 }
 
-// waitForInheritance waits until the target of each move of the map votes.
+// waitForInheritance waits until the target of each move of the map votes. A removed one never does, and
+// [runner.startLostMoves] replaces it.
 func (r *runner) waitForInheritance(ctx context.Context) error {
 	var targets []placement.GroupID
 	joinVersions := map[placement.GroupID]uint64{}
 	for _, move := range r.current.Moves {
 		target := r.current.Ranges[move.Range][move.Stripe]
+		if r.current.IsRemoved(target) {
+			continue
+		}
 		targets = append(targets, target)
 		joinVersions[target] = max(joinVersions[target], r.current.GetRangeVersion(move.Range))
 	}
