@@ -77,5 +77,8 @@ func formatInitResult(directory string, result *provision.Result) string {
 	} else if result.HasNewRoundTrips {
 		fmt.Fprintf(&text, "The round trips are new. To place key ranges by them, run: sharevault rebalance --dir %s\n", quoteShellWord(directory))
 	}
+	for _, problem := range result.CertificateProblems {
+		fmt.Fprintln(&text, "warning:", problem)
+	}
 	return text.String() + result.RegionProblems
 }

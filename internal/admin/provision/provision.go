@@ -60,6 +60,8 @@ type Result struct {
 	HasNewRoundTrips bool `json:"has_new_round_trips,omitempty"`
 	// RegionProblems is the result of [placement.Map.DescribeRegionProblems].
 	RegionProblems string `json:"region_problems,omitempty"`
+	// CertificateProblems names the certificates that a server cannot use or renew.
+	CertificateProblems []string `json:"certificate_problems,omitempty"`
 	// SurvivalSummary is the result of [placement.Map.DescribeSurvivalGoal].
 	SurvivalSummary string `json:"survival_summary"`
 }
@@ -183,9 +185,12 @@ func (g *generator) writeProcesses(current *placement.Map) (*Result, error) {
 			return nil
 		})
 	}
-	err = errors.Join(tasks.Wait(),
+	if err = tasks.Wait(); g.Local == nil {
+		result.CertificateProblems = g.renewExpiredCopies(result.Processes)
+	}
+	err = errors.Join(err,
 		g.saveMonitorConfig(),
-		g.saveHTTPSSuccessors(result.Processes),
+		g.saveHTTPSSuccessors(result),
 		SaveConfig(g.getPath(ClientFile), g.NewClientConfig(".", ClientName)),
 		SaveConfig(g.getPath(OperatorFile), g.NewClientConfig(".", OperatorName)))
 	for group := range placement.GroupID(len(planned.Groups)) {

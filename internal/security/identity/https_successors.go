@@ -14,13 +14,15 @@ import (
 const (
 	// HTTPSSuccessorsFileName is the file of those successors, in the directory of a collector's certificate.
 	HTTPSSuccessorsFileName = "https-successors"
-	// httpsSuccessorInterval separates the starts of two successors. It is below the earliest time of a renewal.
-	httpsSuccessorInterval = httpsLifetime / 3
+	// successorsPerLifetime successors start during one lifetime, so one precedes the earliest time of each renewal.
+	successorsPerLifetime = 3
+	// MinRenewableHTTPSLifetime bounds the number of successors.
+	MinRenewableHTTPSLifetime = 90 * 24 * time.Hour
 )
 
-// IsHTTPSRenewable reports whether one of authorities has issued certificate with the default lifetime.
+// IsHTTPSRenewable reports whether one of authorities has issued certificate with a lifetime that has successors.
 func IsHTTPSRenewable(authorities []*x509.Certificate, certificate *x509.Certificate) bool {
-	return GetLifetime(certificate) == httpsLifetime &&
+	return GetLifetime(certificate) >= MinRenewableHTTPSLifetime &&
 		slices.ContainsFunc(authorities, func(issuer *x509.Certificate) bool {
 			return certificate.CheckSignatureFrom(issuer) == nil
 		})
@@ -43,8 +45,9 @@ func (a *Authority) IssueHTTPSSuccessors(
 	if !IsHTTPSRenewable([]*x509.Certificate{a.certificate}, current) {
 		return nil, nil
 	}
-	for offset := httpsSuccessorInterval; current.NotAfter.Add(offset).Before(a.certificate.NotAfter); {
-		template := newTemplate(current.Subject.CommonName, httpsLifetime)
+	interval := GetLifetime(current) / successorsPerLifetime
+	for offset := interval; current.NotAfter.Add(offset).Before(a.certificate.NotAfter); {
+		template := newTemplate(current.Subject.CommonName, GetLifetime(current))
 		template.NotBefore, template.NotAfter = current.NotBefore.Add(offset), current.NotAfter.Add(offset)
 		template.Subject.SerialNumber, template.ExtKeyUsage = holderName, current.ExtKeyUsage
 		template.DNSNames, template.IPAddresses = current.DNSNames, current.IPAddresses
@@ -52,7 +55,7 @@ func (a *Authority) IssueHTTPSSuccessors(
 		if err != nil {
 			return nil, err
 		}
-		successors, offset = append(successors, successor), offset+httpsSuccessorInterval
+		successors, offset = append(successors, successor), offset+interval
 	}
 	return successors, nil
 }
