@@ -22,7 +22,11 @@ const (
 // CheckHistory decides whether operations is linearizable.
 func CheckHistory(operations []Operation, timeout time.Duration) Verdict {
 	model, history := buildProblem(operations)
-	switch porcupine.CheckOperationsTimeout(model, history, timeout) {
+	return convertResult(porcupine.CheckOperationsTimeout(model, history, timeout))
+}
+
+func convertResult(result porcupine.CheckResult) Verdict {
+	switch result {
 	case porcupine.Ok:
 		return Linearizable
 	case porcupine.Illegal:
