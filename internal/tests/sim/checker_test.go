@@ -198,6 +198,7 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 	c.checkDeletion(path, state)
 	c.checkRetention(path, state)
 	c.checkLostWrite(path, state)
+	c.checkRevision(path, state)
 	path.recordLateCommands(state)
 	path.chosen = register.Proposal{Ballot: ballot, State: *state}
 	c.checkQuorums(path)
