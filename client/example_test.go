@@ -37,7 +37,7 @@ func Example() {
 }
 
 // A read-modify-write starts again after a conflict.
-func ExampleClient_Replace() {
+func ExampleRequireRevision() {
 	ctx, vault := context.Background(), openClient()
 	defer vault.Close()
 
@@ -45,7 +45,7 @@ func ExampleClient_Replace() {
 		secret, err := vault.Get(ctx, "accounts/42")
 		if err == nil {
 			value := strconv.AppendUint([]byte("successor of version "), secret.Version, 10)
-			_, err = vault.Replace(ctx, "accounts/42", value, secret.Version)
+			_, err = vault.PutIf(ctx, "accounts/42", value, client.RequireRevision(secret.Revision))
 		}
 		if !errors.Is(err, client.ErrConflict) {
 			fmt.Println("result:", err)

@@ -11,6 +11,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 ## Reads and writes
 
 - [The register](register.md)
+- [One revision for each path, and the times of a put](revision.md)
 - [Shamir shares against encrypt-then-disperse](dispersal.md)
 - [Compact items](compact-items.md)
 - [A write quorum of 8 members](write-quorum.md)
