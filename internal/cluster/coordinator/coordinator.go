@@ -117,13 +117,24 @@ func NewWithOptions(options Options) *Coordinator {
 	return c
 }
 
-// NewTimestamp returns a timestamp above floor, the wall clock and all earlier results.
+// maxTimestampLead, in microseconds, is how far the logical clock follows a time that is ahead of the wall clock.
+// It equals the error of a birth that a register corrects when it ages its decisions.
+const maxTimestampLead = 60_000_000
+
+// NewTimestamp returns a timestamp above floor, the wall clock and all earlier results within maxTimestampLead of
+// that clock. A later one is forgotten, so neither a corrected clock nor the fence of one path dates other writes.
 func (c *Coordinator) NewTimestamp(floor register.Timestamp) register.Timestamp {
-	lowest := max(uint64(c.GetWallTime()), uint64(floor)+1)
+	now := uint64(c.GetWallTime())
 	for {
-		last := c.lastTimestamp.Load()
-		if next := max(lowest, last+1); c.lastTimestamp.CompareAndSwap(last, next) {
-			return register.Timestamp(next)
+		last, next := c.lastTimestamp.Load(), now
+		if last < now+maxTimestampLead {
+			next = max(next, last+1)
+		}
+		if uint64(floor) < now+maxTimestampLead {
+			next = max(next, uint64(floor)+1)
+		}
+		if c.lastTimestamp.CompareAndSwap(last, next) {
+			return max(register.Timestamp(next), floor+1)
 		}
 	}
 }
