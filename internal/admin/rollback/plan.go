@@ -43,6 +43,9 @@ func planStep(path string, history *client.History, options *Options) (Step, err
 	latest := history.Versions[0]
 	step := Step{Path: path, Outcome: OutcomeUnchanged, LatestVersion: latest.Version, revision: history.Revision}
 	earlier, hasEarlierRun := findEarlierRun(path, history, options.TargetTime)
+	if latest.IsLost && latest.Version == earlier.Version && !earlier.IsDeleted {
+		hasEarlierRun = false // Its put has not taken effect.
+	}
 	if hasEarlierRun && earlier.Version == latest.Version && earlier.IsDeleted != latest.IsReadable() {
 		return step, nil
 	}
@@ -58,6 +61,9 @@ func planStep(path string, history *client.History, options *Options) (Step, err
 		return step, nil
 	case !source.HasSecret():
 		err = fmt.Errorf("%w: version %d is erased", ErrNotRestorable, source.Version)
+	case source.IsLost:
+		err = fmt.Errorf("%w: the put of version %d has lost its items; choose a time before %s",
+			ErrNotRestorable, source.Version, getPutTime(source).Format(time.RFC3339Nano))
 	case source.Version != latest.Version || !latest.IsReadable():
 		step.Outcome, step.SourceVersion = OutcomeRestored, source.Version
 	default:
@@ -104,7 +110,7 @@ func findSource(path string, history *client.History, targetTime time.Time) (*cl
 	versions := history.Versions
 	// The put of an earlier run may have evicted the original.
 	index := slices.IndexFunc(versions, func(v client.VersionInfo) bool {
-		return v.HasSecret() && v.IsRollbackCopy(path, targetTime)
+		return v.HasSecret() && !v.IsLost && v.IsRollbackCopy(path, targetTime)
 	})
 	if index >= 0 {
 		return &versions[index], nil

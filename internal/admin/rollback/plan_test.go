@@ -104,3 +104,19 @@ func TestPlanDecidesByTheTimeOfTheNodes(t *testing.T) {
 		require.Equal(t, testCase.expected, step.Outcome, name)
 	}
 }
+
+func TestPlanNeverRestoresALostPut(t *testing.T) {
+	history := client.History{Versions: []client.VersionInfo{
+		{Version: 2, PutAt: time.Unix(200, 0), IsLost: true}, {Version: 1, PutAt: time.Unix(100, 0)},
+	}}
+	_, err := planStep("", &history, &Options{TargetTime: time.Unix(300, 0)})
+	require.ErrorIs(t, err, ErrNotRestorable)
+
+	// The second plan follows a run whose own put is the lost one.
+	options := &Options{TargetTime: time.Unix(150, 0)}
+	for _, history.LastRollback = range []client.Rollback{{}, {TargetTime: options.TargetTime, Version: 2}} {
+		step, err := planStep("", &history, options)
+		require.NoError(t, err)
+		require.Equal(t, Step{Outcome: OutcomeRestored, LatestVersion: 2, SourceVersion: 1}, step)
+	}
+}
