@@ -18,8 +18,6 @@ const (
 	StateAny = RequiredState(register.StateAny)
 	// StateReadable requires that the version is not deleted.
 	StateReadable = RequiredState(register.StateReadable)
-	// StateUnreadable requires that the version is 0, or has any [DeletionKind].
-	StateUnreadable = RequiredState(register.StateUnreadable)
 	// StatePurgedAsUnwritten is [StateAny] as the HTTP API applies it: a purged path has
 	// version 0, both in the condition and in a [*ConflictError].
 	StatePurgedAsUnwritten = RequiredState(register.StatePurgedAsUnwritten)

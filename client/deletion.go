@@ -161,9 +161,6 @@ func newConflictError(command *register.Command, result *register.WriterResult) 
 			ErrNotFound, command.Versions)
 	case command.Kind == register.CommandUndelete && (!command.HasCondition || command.ExpectedVersion == currentVersion):
 		return fmt.Errorf("%w: the path was never written, or its latest version is destroyed", ErrNotFound)
-	case command.Kind == register.CommandConfigure && command.Change.ExpectedRevision != nil:
-		return fmt.Errorf("%w: the settings do not have revision %d, or the change lowers max_versions without the "+
-			"right to delete", ErrConflict, *command.Change.ExpectedRevision)
 	case command.Kind == register.CommandConfigure:
 		return fmt.Errorf("%w: lowering max_versions needs the right to delete", ErrPermissionDenied)
 	case command.ImportedVersion != 0:

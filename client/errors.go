@@ -51,9 +51,6 @@ func (e *ConflictError) Error() string {
 	if e.IsRevisionMismatch {
 		return fmt.Sprintf("%v: the path has changed since it was read; its version is %d", ErrConflict, e.CurrentVersion)
 	}
-	if e.ExpectedVersion == e.CurrentVersion && e.RequiredState == StateUnreadable {
-		return fmt.Sprintf("%v: version %d is not deleted", ErrConflict, e.CurrentVersion)
-	}
 	if e.ExpectedVersion == e.CurrentVersion {
 		return fmt.Sprintf("%v: version %d has no secret", ErrConflict, e.CurrentVersion)
 	}

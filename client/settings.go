@@ -48,7 +48,7 @@ type Settings struct {
 	// RequiresCAS makes each put without a condition fail with [ErrCASRequired].
 	RequiresCAS    bool
 	CustomMetadata CustomMetadata
-	// Revision counts the changes of the settings. UpdatedAt is the time of the last one, or zero.
+	// Revision counts the changes of the settings since the last purge. UpdatedAt is the time of the last one, or zero.
 	Revision  uint64
 	UpdatedAt time.Time
 }
@@ -69,8 +69,6 @@ type SettingsChange struct {
 	MaxVersions    *int
 	RequiresCAS    *bool
 	CustomMetadata *CustomMetadata
-	// ExpectedRevision makes the change conditional on [Settings.Revision].
-	ExpectedRevision *uint64
 	// RequiredRevision makes the change fail with a [*ConflictError] unless the path has that revision.
 	RequiredRevision *Revision
 	// KeepsVersions refuses a lower version limit, as if the client lacked the right to delete.
@@ -79,10 +77,10 @@ type SettingsChange struct {
 
 // UpdateSettings applies change to path, which needs no version, and creates none. It needs the right to write,
 // and to lower the version limit also the right to delete. It fails like [Client.Put], and with
-// [ErrInvalidSetting]. With an ExpectedRevision, both a mismatch and a refused lower limit are an [ErrConflict].
+// [ErrInvalidSetting].
 func (c *Client) UpdateSettings(ctx context.Context, path string, change SettingsChange) error {
 	command := register.Command{Kind: register.CommandConfigure, Change: register.SettingsChange{
-		RequiresCAS: clonePointer(change.RequiresCAS), ExpectedRevision: clonePointer(change.ExpectedRevision),
+		RequiresCAS:   clonePointer(change.RequiresCAS),
 		MayLowerLimit: !change.KeepsVersions && c.checkRights(access.Delete, path) == nil,
 	}}
 	if err := validateVersionLimit(change.MaxVersions); err != nil {

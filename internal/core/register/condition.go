@@ -11,8 +11,6 @@ const (
 	StateAny RequiredState = iota
 	// StateReadable requires that the latest version is not deleted.
 	StateReadable
-	// StateUnreadable requires an unwritten path, or a version with any kind of [Deletion].
-	StateUnreadable
 	// StatePurgedAsUnwritten accepts every state, but a purged path has version 0 in the
 	// condition and in the outcome of a conflict.
 	StatePurgedAsUnwritten
@@ -43,8 +41,7 @@ func (s *State) hasConflict(command *Command) bool {
 	if command.HasCondition && command.ExpectedVersion != s.getComparedVersion(command) ||
 		command.RequiredRevision != nil && *command.RequiredRevision != s.Revision ||
 		command.RequiredState == StateListedSecrets && slices.ContainsFunc(command.Versions, s.lacksSecret) ||
-		command.RequiredState == StateReadable && !s.IsReadable() ||
-		command.RequiredState == StateUnreadable && s.IsReadable() {
+		command.RequiredState == StateReadable && !s.IsReadable() {
 		return true
 	}
 	switch {

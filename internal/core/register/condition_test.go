@@ -24,8 +24,6 @@ func TestConditionNamesTheState(t *testing.T) {
 		{StateAny, 1, [...]Outcome{absent, applied, applied, applied, applied, applied}},
 		{StateAny, 0, [...]Outcome{created, conflict, conflict, conflict, conflict, conflict}},
 		{StateReadable, 1, [...]Outcome{absent, applied, conflict, conflict, conflict, conflict}},
-		{StateUnreadable, 1, [...]Outcome{absent, conflict, applied, applied, applied, applied}},
-		{StateUnreadable, 0, [...]Outcome{created, conflict, conflict, conflict, conflict, conflict}},
 		{StatePurgedAsUnwritten, 1, [...]Outcome{absent, applied, applied, applied, applied, absent}},
 		{StatePurgedAsUnwritten, 0, [...]Outcome{created, conflict, conflict, conflict, conflict, applied}},
 	} {

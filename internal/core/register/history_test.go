@@ -206,9 +206,10 @@ func TestSettingsOfAnUnwrittenPathApplyToItsPuts(t *testing.T) {
 	labels := map[string]string{"owner": "billing", "empty": ""}
 	metadata, err := NewCustomMetadata(labels)
 	require.NoError(t, err)
-	change := SettingsChange{RequiresCAS: new(true), CustomMetadata: &metadata, ExpectedRevision: new(uint64(0))}
-	require.Equal(t, StatusApplied, f.applyChange(change))
-	require.Equal(t, StatusConflict, f.applyChange(change))
+	change := SettingsChange{RequiresCAS: new(true), CustomMetadata: &metadata}
+	command := Command{Kind: CommandConfigure, Change: change, RequiredRevision: &Revision{}}
+	require.Equal(t, StatusApplied, f.applyCommand(command))
+	require.Equal(t, StatusConflict, f.applyCommand(command))
 	require.Equal(t, StatusConflict, f.applyCommand(Command{Kind: CommandPut}))
 	for version := range uint64(2) {
 		require.Equal(t, StatusApplied, f.applyCommand(Command{Kind: CommandPut, HasCondition: true, ExpectedVersion: version}))

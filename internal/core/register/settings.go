@@ -50,7 +50,7 @@ type Settings struct {
 	// MaxVersions, unless 0, overrides that of the [Policy]. The next put applies it.
 	MaxVersions uint8
 	RequiresCAS bool
-	// Revision counts the applied commands of kind [CommandConfigure] since the last purge.
+	// Revision counts the applied commands of kind [CommandConfigure] since the last purge. It is no condition.
 	Revision  uint64
 	UpdatedAt Timestamp
 }
@@ -68,12 +68,11 @@ func (s *Settings) GetVersionLimit(policy Policy) uint8 {
 	return min(cmp.Or(s.MaxVersions, policy.MaxVersions, 1), MaxVersionCount)
 }
 
-// SettingsChange is the argument of a [CommandConfigure]. A nil field changes or requires nothing.
+// SettingsChange is the argument of a [CommandConfigure]. A nil field changes nothing.
 type SettingsChange struct {
-	MaxVersions      *uint8
-	RequiresCAS      *bool
-	CustomMetadata   *CustomMetadata
-	ExpectedRevision *uint64
+	MaxVersions    *uint8
+	RequiresCAS    *bool
+	CustomMetadata *CustomMetadata
 	// MayLowerLimit needs the right to delete. Without it, a change that lowers the version limit conflicts.
 	MayLowerLimit bool
 }
@@ -83,16 +82,12 @@ func (m *SettingsChange) Code(c *codec.Codec) {
 	codec.Optional(c, &m.MaxVersions, func(count *uint8, c *codec.Codec) { codec.Index(c, count, MaxVersionCount+1) })
 	codec.Optional(c, &m.RequiresCAS, func(isRequired *bool, c *codec.Codec) { c.Bool(isRequired) })
 	codec.Optional(c, &m.CustomMetadata, (*CustomMetadata).Code)
-	codec.Optional(c, &m.ExpectedRevision, func(revision *uint64, c *codec.Codec) { codec.Uint(c, revision) })
 	c.Bool(&m.MayLowerLimit)
 }
 
 // hasConflict reports whether s forbids command, a [CommandConfigure].
 func (s *Settings) hasConflict(command *Command) bool {
 	change := &command.Change
-	if change.ExpectedRevision != nil && *change.ExpectedRevision != s.Revision {
-		return true
-	}
 	if change.MaxVersions == nil || change.MayLowerLimit {
 		return false
 	}

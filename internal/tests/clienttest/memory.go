@@ -170,8 +170,7 @@ func (s *MemoryStore) PutImported(
 			version = 0
 		}
 		if isTaken || !condition.HasRevision && condition.Version != version ||
-			state == client.StateReadable && !r.isReadable() ||
-			state == client.StateUnreadable && r.isReadable() {
+			state == client.StateReadable && !r.isReadable() {
 			return &client.ConflictError{ExpectedVersion: condition.Version, CurrentVersion: version, RequiredState: state}
 		}
 		return nil

@@ -63,8 +63,6 @@ func (s *MemoryStore) UpdateSettings(_ context.Context, path string, change clie
 			return client.ErrInvalidSetting
 		case r.checkRevision(change.RequiredRevision) != nil:
 			return r.checkRevision(change.RequiredRevision)
-		case change.ExpectedRevision != nil && (isRefused || *change.ExpectedRevision != old.Revision):
-			return client.ErrConflict
 		case isRefused:
 			return fmt.Errorf("%w: lowering max_versions needs the right to delete", client.ErrPermissionDenied)
 		}

@@ -122,7 +122,7 @@ func TestLibraryAppliesSettingsAndRights(t *testing.T) {
 		lower := client.SettingsChange{MaxVersions: new(0)}
 		require.ErrorIs(t, writer.UpdateSettings(ctx, path, lower), client.ErrPermissionDenied)
 		require.ErrorIs(t, writer.UpdatePolicy(ctx, client.PolicyChange{MaxVersions: new(5)}), client.ErrPermissionDenied)
-		lower.ExpectedRevision = new(uint64(2))
+		lower.RequiredRevision = &client.Revision{Number: 2}
 		require.ErrorIs(t, c.client.UpdateSettings(ctx, path, lower), client.ErrConflict)
 		c.requireVersions(path, map[uint64]string{1: "1", 2: "2"})
 
