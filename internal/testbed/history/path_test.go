@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,7 +45,8 @@ func TestCheckPathHistory(t *testing.T) {
 			newOperation(Delete, Conflict, 10, 30, PathOperation{RevisionNumber: new(uint64(2))}),
 		}, Succeeded},
 	} {
-		operations := append(testCase.operations,
+		operations := slices.Clone(testCase.operations)
+		operations = append(operations,
 			newOperation(Put, Succeeded, 1, 2, PathOperation{Operation: Operation{Value: 1}}),
 			newOperation(Put, Succeeded, 3, 4, PathOperation{Operation: Operation{Value: 2}}))
 		require.Equal(t, NotLinearizable, CheckPathHistory(operations, time.Minute), name)
