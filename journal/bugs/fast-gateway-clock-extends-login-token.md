@@ -4,7 +4,7 @@
 
 **Cause.** Each process dated and judged credentials by its own clock. So did `token create` and `role secret-id create`, and a slow gateway accepted expired tokens, JWTs and certificates.
 
-**Fix.** `signedset.Clock` gives the range between the local clock and the median of the sites. Credentials are dated by its start, and must be valid at its end. A token with a future login time is refused, and a skew above a minute fails `/readyz`. [Token decisions](../token-decisions.md) has the options.
+**Fix.** `signedset.Clock` gives the range between the local clock and the median of the sites. Credentials are dated by its start, and must be valid at its end. The version of a role is the sites' time. A token with a future login time is refused, and a skew above a minute fails `/readyz`. [Token decisions](../token-decisions.md) has the options.
 
 **Test.** `login.TestFastClockIssuesNoLastingToken`, `TestFastOperatorClockExtendsNoCredential`, `TestSlowClockAcceptsNoExpiredCredential`, `TestWrongClockOfOneSiteChangesNoVerdict`, `TestTokenWithAFutureLoginTimeIsRefused`.
 

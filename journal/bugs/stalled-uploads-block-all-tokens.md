@@ -1,6 +1,6 @@
 # One token's stalled uploads blocked a gateway
 
-**Found by** a model tester: after 2,048 stalled bodies, every read of another token got 503. By reading, 16 slow readers did the same to listings.
+**Found by** a model tester: after 2,048 stalled bodies, every read of another token got 503. Another showed that 16 stalled readers do the same to listings (`stalled-list-readers-block-all-listings`).
 
 **Cause.** A request held a shared slot while it waited for its caller.
 

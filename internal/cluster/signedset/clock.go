@@ -16,9 +16,8 @@ const maxSiteSkew = time.Second
 type Clock struct {
 	// QuorumTime is a wall time that the clocks of every answering site have reached.
 	QuorumTime time.Time
-	// siteTime held the time of the median site at the local time measuredAt.
-	siteTime   TimeRange
-	measuredAt time.Time
+	// The time of the median site was between earliestSiteTime and latestSiteTime at the local time measuredAt.
+	earliestSiteTime, latestSiteTime, measuredAt time.Time
 }
 
 // TimeRange holds the present unless both the local clock and the median of the sites' clocks are wrong.
@@ -26,7 +25,11 @@ type Clock struct {
 //
 // Invariant: a credential is dated by Earliest and is accepted only if it is valid at Latest, so no single clock
 // extends it. It is reported as expired only if it has expired at Earliest.
-type TimeRange struct{ Earliest, Latest time.Time }
+type TimeRange struct {
+	Earliest, Latest time.Time
+	// SiteTime is the end that the sites' clocks support. It orders the changes of different hosts.
+	SiteTime time.Time
+}
 
 // listSiteTimes returns the median time of each site with a read quorum of answers, in ascending order.
 func (o *round) listSiteTimes() (siteTimes []time.Time) {
@@ -49,7 +52,7 @@ func newClock(siteTimes []time.Time, startedAt time.Time) Clock {
 	lowerMedian, upperMedian := siteTimes[(len(siteTimes)-1)/2], siteTimes[len(siteTimes)/2]
 	return Clock{
 		QuorumTime: siteTimes[0], measuredAt: now,
-		siteTime: TimeRange{Earliest: lowerMedian, Latest: upperMedian.Add(now.Sub(startedAt) + time.Millisecond)},
+		earliestSiteTime: lowerMedian, latestSiteTime: upperMedian.Add(now.Sub(startedAt) + time.Millisecond),
 	}
 }
 
@@ -57,15 +60,15 @@ func newClock(siteTimes []time.Time, startedAt time.Time) Clock {
 // clock, so it shows a jump of the local wall clock at once.
 func (c *Clock) GetRange(now time.Time) TimeRange {
 	wallTime := now.UTC().Round(0)
-	result := TimeRange{Earliest: wallTime, Latest: wallTime}
+	result := TimeRange{Earliest: wallTime, Latest: wallTime, SiteTime: wallTime}
 	if c.measuredAt.IsZero() {
 		return result
 	}
 	elapsed := now.Sub(c.measuredAt)
-	if latestSiteTime := c.siteTime.Latest.Add(elapsed); wallTime.After(latestSiteTime) {
-		result.Earliest = latestSiteTime.UTC()
-	} else if earliestSiteTime := c.siteTime.Earliest.Add(elapsed); wallTime.Before(earliestSiteTime) {
-		result.Latest = earliestSiteTime.UTC()
+	if latestSiteTime := c.latestSiteTime.Add(elapsed); wallTime.After(latestSiteTime) {
+		result.Earliest, result.SiteTime = latestSiteTime.UTC(), latestSiteTime.UTC()
+	} else if earliestSiteTime := c.earliestSiteTime.Add(elapsed); wallTime.Before(earliestSiteTime) {
+		result.Latest, result.SiteTime = earliestSiteTime.UTC(), earliestSiteTime.UTC()
 	}
 	return result
 }

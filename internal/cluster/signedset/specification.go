@@ -18,7 +18,7 @@ package signedset
 //     the table of an earlier release.
 //   - Kind 4, token. Subject: SHA-256 of the token. Version: 2, or 1 without limits; 2⁶⁴ − 1 for its
 //     revocation, which nothing replaces. Payload: Digest, name, rights, times and limits.
-//   - Kind 5, role. Subject: Hash of its name. Version: The operator's time of the change in milliseconds,
+//   - Kind 5, role. Subject: Hash of its name. Version: The sites' time of the change in milliseconds,
 //     and above the previous one. So a change also outranks an interrupted one that its read has missed.
 //     Payload: Its settings.
 //   - Kind 6, secret ID. Subject: SHA-256 of the secret ID. Version: 1. Payload: Role and times.
@@ -28,7 +28,8 @@ package signedset
 //     Payload: None. The target is a token, secret ID, role, generation, or the intent to revoke a
 //     generation.
 //   - Kind 9, policy. Subject: First byte: 0 for max_versions, 1 for cas_required, 2 for the retention in
-//     microseconds. Version: As for a role. Payload: The value; 0 is the default.
+//     microseconds. Version: As for a role, but by its writer's clock.
+//     Payload: The value; 0 is the default.
 //
 // # Token table of earlier releases
 //

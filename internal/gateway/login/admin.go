@@ -31,10 +31,11 @@ func (a Admin) SetRole(ctx context.Context, role Role) (Role, error) {
 	if err := role.ValidateFields(); err != nil {
 		return Role{}, err
 	}
-	// The read can miss an interrupted change, which would outrank this one with an equal version.
-	content := signedset.Content{Key: getRoleKey(role.Name), Version: uint64(max(time.Now().UnixMilli(), 1))}
+	content := signedset.Content{Key: getRoleKey(role.Name)}
 	set, err := a.Registry.ChangeEntries(ctx, func(set token.Copy) ([]signedset.Content, error) {
 		var contents []signedset.Content
+		// The read can miss an interrupted change, which would outrank this one with an equal version.
+		content.Version = uint64(max(set.Time.SiteTime.UnixMilli(), 1))
 		_, _ = rand.Read(role.ID[:]) // crypto/rand.Read never returns an error.
 		if entry := set.GetEntry(content.Key); entry != nil {
 			content.Version = max(content.Version, entry.Version+1)

@@ -57,6 +57,13 @@ func TestFastOperatorClockExtendsNoCredential(t *testing.T) {
 		require.WithinDuration(t, expected, record.ExpiresAt, time.Second)
 		_, secretID := f.createSecretID(time.Hour)
 		require.WithinDuration(t, expected, secretID.ExpiresAt, time.Second)
+
+		// If this change were interrupted, a version from the future would outrank a later restriction of the role.
+		role := f.setRole(Role{Name: "other", Method: MethodAppRole})
+		set, err := f.admin.Registry.ReadEntries(t.Context())
+		require.NoError(t, err)
+		changedAt := time.UnixMilli(int64(set.GetEntry(getRoleKey(role.Name)).Version))
+		require.WithinDuration(t, time.Now().Add(-largeSkew), changedAt, time.Second)
 	})
 }
 
