@@ -23,8 +23,8 @@ type pathState struct {
 	// isEqual is true if the path has the bytes of the record, and isEarlier if it has one of its earlier versions.
 	isEqual, isEarlier bool
 	// isLaterChange is true if this state may follow an earlier run's import of the record, and
-	// mayBeFinished if such a run has finished the record or has started to write it.
-	isLaterChange, mayBeFinished bool
+	// areSettingsLater if its settings may.
+	isLaterChange, areSettingsLater bool
 	// sourcePathState is that of the record's own path, if the import puts a prefix before it.
 	sourcePathState observedState
 	// mountVersionLimit is that of [Importer].
@@ -232,14 +232,18 @@ func (d *decision) judgeRecord(states ...observedState) (highest verdict) {
 // selectSettings returns a step only if the path's settings differ from those that it must have.
 func (d *decision) selectSettings() (next step, differs bool) {
 	change, current := d.record.settings, d.state.settings
-	mayReplace := d.mayOverwrite && !d.state.mayBeFinished && !d.record.isSuperseded
+	mayReplace := d.mayOverwrite && !d.record.isSuperseded
+	// Only --overwrite takes the defaults of another store, or of a deleted path, for a choice.
+	isOptional := !mayReplace && isSatisfied(change, client.Settings{}) && (!d.record.isExported || d.record.Value == nil)
 	switch {
-	case isSatisfied(change, current), !mayReplace && isSatisfied(change, client.Settings{}):
+	case isSatisfied(change, current), isOptional:
 		return step{}, false
 	case d.judgeRecord(d.record.laterStates...) == verdictDestroyed:
 		return step{action: ActionDestroyedLater}, true
 	case current.Revision > 0 && !mayReplace:
 		return step{action: ActionKeepDifferent, err: ErrDifferentSettings}, true
+	case current.Revision > 0 && d.state.areSettingsLater:
+		return step{action: ActionKeepDifferent, err: ErrChangedSecret}, true
 	}
 	// A put that reads back has passed this check, and no purge has followed it.
 	if refusal := d.checkDestruction(); refusal.err != nil && d.progress.acknowledgedVersion == 0 {
@@ -292,7 +296,7 @@ func (d *decision) checkVersions(last step) step {
 	}
 	for _, served := range history.servedVersions {
 		if !slices.ContainsFunc(d.state.versions, func(version client.VersionInfo) bool {
-			return version.IsReadable() && isCopy(version, served)
+			return version.IsReadable() && !version.IsLost && isCopy(version, served)
 		}) {
 			last.versions = append(last.versions, served.Version)
 		}

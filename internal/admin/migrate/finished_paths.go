@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 )
 
@@ -100,9 +101,18 @@ func (l *finishedPathLog) containsDigest(digest pathDigest) bool {
 // containsPath reports whether an earlier run has called addPath for path.
 func (l *finishedPathLog) containsPath(path string) bool { return l.containsDigest(hashPath(path)) }
 
-// mayBeFinished reports whether an earlier run has finished path, or has started to write it.
-func (l *finishedPathLog) mayBeFinished(path string) bool {
-	return l.containsPath(path) || l.containsDigest(hashWriteStart(path))
+// hashSettingsStart differs from hashWriteStart, because a change of the settings says nothing about the value.
+func hashSettingsStart(path string) pathDigest { return hashPath(path + "\x00settings") }
+
+func hashSettings(path string, settings client.Settings) pathDigest {
+	return hashPath(fmt.Sprintf("%s\x00settings %d %d", path, settings.Revision, settings.UpdatedAt.UnixMicro()))
+}
+
+// areSettingsLater reports whether settings may follow an earlier run's import of path: that run has finished
+// the path, or has started to write it without having to replace these settings.
+func (l *finishedPathLog) areSettingsLater(path string, settings client.Settings) bool {
+	isStarted := l.containsDigest(hashWriteStart(path)) || l.containsDigest(hashSettingsStart(path))
+	return l.containsPath(path) || isStarted && !l.containsDigest(hashSettings(path, settings))
 }
 
 // isLaterChange reports whether the state of path that condition names is later than an earlier run's import of it.
@@ -143,4 +153,9 @@ func (l *finishedPathLog) addWrite(path string, condition versionState) error {
 		return l.appendDigests(hashWriteStart(path))
 	}
 	return l.appendDigests(hashCondition(path, condition), hashWriteStart(path))
+}
+
+// addSettingsWrite precedes the first write of a record that is to replace settings, which may be its put.
+func (l *finishedPathLog) addSettingsWrite(path string, settings client.Settings) error {
+	return l.appendDigests(hashSettings(path, settings), hashSettingsStart(path))
 }

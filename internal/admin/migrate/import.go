@@ -386,7 +386,7 @@ func (i *Importer) importRecord(ctx context.Context, record Record) (importResul
 		result.failure.Cause = fmt.Errorf("%w; --overwrite does not replace it: if its key is lost, put the secret again, "+
 			"or destroy it and import with --select PATH --restore-destroyed, without --overwrite", err)
 	case errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrPermissionDenied), errors.Is(err, ErrOmittedVersions):
-	case client.IsTransient(err):
+	case client.IsTransient(err), isUnreadable:
 		result.isUnavailable = true
 	default:
 		return importResult{}, result.failure

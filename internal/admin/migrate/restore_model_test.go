@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -243,8 +244,11 @@ func (m *restoreModel) runRestore(importer Importer, source Source) map[string]A
 		records = append(records, record)
 		return nil
 	}))
-	store := importer.Store
+	store, stateFile, hasState := importer.Store, filepath.Join(m.t.TempDir(), "state"), m.random.IntN(2) == 0
 	for attempt := 0; ; attempt++ {
+		if hasState {
+			importer.State = openTestState(m.t, stateFile)
+		}
 		actions, remainingCount := map[string]Action{}, new(atomic.Int64)
 		remainingCount.Store(int64(attempt % 3))
 		importer.Store, importer.OnResult = crashingStore{store, remainingCount}, func(result Result) error {

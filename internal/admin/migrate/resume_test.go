@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -177,4 +178,41 @@ func TestResumedImportKeepsADeletionThatMatchesAnEarlierRefusedWrite(t *testing.
 	expectCounts(&store.MemoryStore, ImportCounts{Conflicting: 1, Unchanged: 1, Created: 1})
 	require.NoError(t, store.Delete(t.Context(), "a/00001"))
 	expectCounts(&store.MemoryStore, ImportCounts{Conflicting: 2, Unchanged: 1})
+}
+
+func TestResumedRestoreReplacesOnlyTheSettingsThatPrecededIt(t *testing.T) {
+	for _, savedOwner := range []string{"", "saved"} {
+		c, file := newMockCluster(t), filepath.Join(t.TempDir(), "state")
+		if c.applyChanges("a=good"); savedOwner != "" {
+			configurePath(t, c, "a", 5, savedOwner)
+		}
+		source := c.takeFileBackup()
+		expected, err := c.GetHistory(t.Context(), "a")
+		require.NoError(t, err)
+		_, err = c.CheckAndSet(t.Context(), "a", []byte("bad"), 1)
+		require.NoError(t, err)
+		configurePath(t, c, "a", 1, "bad")
+		resumeRestore := func(store Store) (ImportCounts, error) {
+			counts, _, _, err := runImport(t, Importer{Store: store, ShouldOverwrite: true, State: openTestState(t, file)}, source, Position{})
+			return counts, err
+		}
+		// The first run ends after its put, and the second after its change of the settings.
+		for range 2 {
+			remainingCount := new(atomic.Int64)
+			remainingCount.Store(1)
+			_, err = resumeRestore(crashingStore{c, remainingCount})
+			require.ErrorIs(t, err, errInterrupted)
+		}
+		actual, err := c.GetHistory(t.Context(), "a")
+		require.NoError(t, err)
+		require.Equal(t, newPathSettings(expected.Settings), newPathSettings(actual.Settings))
+		require.Equal(t, "a=good", describeStore(t, c))
+
+		configurePath(t, c, "a", 2, "later")
+		counts, err := resumeRestore(c)
+		require.NoError(t, err)
+		require.Equal(t, ImportCounts{Conflicting: 1}, counts)
+		require.Contains(t, describePath(t, &c.MemoryStore, "a"), "owner:later")
+		require.Contains(t, listResults(t, Importer{Store: c}, source), "keep-different a")
+	}
 }

@@ -104,14 +104,14 @@ func (w *secretWrite) readPath(ctx context.Context) (pathState, error) {
 		isEarlier: slices.ContainsFunc(w.record.earlierVersions, func(earlier client.Secret) bool {
 			return earlier.Version == current.Version && subtle.ConstantTimeCompare(current.Value, earlier.Value) == 1
 		}),
-		isLaterChange: w.record.isResumed, mayBeFinished: w.record.isResumed,
+		isLaterChange: w.record.isResumed, areSettingsLater: w.record.isResumed,
 	}
 	if isUnreadable {
 		state.unreadableErr, state.latestVersion = err, unreadable.Version
 	}
 	if w.State != nil && !w.record.isResumed {
 		state.isLaterChange = w.State.finishedPaths.isLaterChange(w.path, getStateCondition(&state))
-		state.mayBeFinished = w.State.finishedPaths.mayBeFinished(w.path)
+		state.areSettingsLater = w.State.finishedPaths.areSettingsLater(w.path, state.settings)
 	}
 	if w.Prefix == "" || !w.record.isExported || w.ShouldRestoreDestroyed || w.progress.acknowledgedVersion > 0 {
 		return state, nil
@@ -143,6 +143,13 @@ func (w *secretWrite) readSourcePath(ctx context.Context) (observedState, error)
 
 // writeStep performs next if the path still has the revision of state, and records what may have applied.
 func (w *secretWrite) writeStep(ctx context.Context, next step, state *pathState) (err error) {
+	// Only the first write shows which settings precede the import. Absent settings are never a later change.
+	if w.State != nil && w.progress.action == "" && !state.areSettingsLater && !isSatisfied(w.record.settings, state.settings) &&
+		(state.settings.Revision > 0 || next.kind == stepConfigure) {
+		if err := w.State.finishedPaths.addSettingsWrite(w.path, state.settings); err != nil {
+			return err
+		}
+	}
 	switch next.kind {
 	case stepPut:
 		err = w.putVersion(ctx, next.earlierVersion, state)
