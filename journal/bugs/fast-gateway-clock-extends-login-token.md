@@ -1,6 +1,6 @@
 # A fast clock issued tokens that outlasted their maximum TTL
 
-**Found by** a model tester: a gateway 40 days ahead issued a token for 959 h at a role with 10 s, and `/readyz` was 200.
+**Found by** a model tester: a gateway 40 days ahead issued a token for 959 h at a role with 10 s, and `/readyz` was 200. Another showed that a gateway 4 minutes behind accepts expired tokens and secret IDs (`slow-gateway-clock-accepts-expired-credentials`).
 
 **Cause.** Each process dated and judged credentials by its own clock. So did `token create` and `role secret-id create`, and a slow gateway accepted expired tokens, JWTs and certificates.
 

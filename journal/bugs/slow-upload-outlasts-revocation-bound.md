@@ -10,4 +10,4 @@ A change that is proposed in time can complete later, as can one whose gateway p
 
 **Test.** `gateway.TestTokenIsCheckedWhenItsRequestTakesEffect`, `TestTokenThatExpiresDuringItsRequestReadsNothing`, `TestSlowUploadWithAValidTokenSucceeds`. The last guards against a mistake of the first version: it counted the upload toward the 5 s in which a change must start, so the script passed for the wrong reason, with 503.
 
-**Cost.** One more verification for a read and two for a change, without I/O.
+**Cost.** One more verification for a read and two for a change, without I/O: 0.4 µs each for a token from `token create`, and 1.3 to 1.9 µs for a login token (`BenchmarkVerifyToken`, once, on a busy machine).
