@@ -15,7 +15,7 @@ const (
 	minDecisionCount            = 4
 	maxDecisionCount            = 2048
 	decisionRetention Timestamp = 3_000_000
-	// maxClockCorrection bounds the effect of wrong clocks of the voters on the retention.
+	// maxClockCorrection bounds the effect of fast clocks of the voters on the retention.
 	maxClockCorrection Timestamp = 60_000_000
 )
 
@@ -244,13 +244,13 @@ func (s *State) applyOnce(command *Command) Outcome {
 	}
 }
 
-// getDecisionTime returns the voters' time, within maxClockCorrection of the birth of m. A client's wrong
-// clock then shortens the retention neither of its own decision nor of others.
+// getDecisionTime returns the voters' time, at most maxClockCorrection after the birth of m. A decision is then
+// old only if the voters and the client agree, so no fast clock on either side evicts those of other commands.
 func (m *Command) getDecisionTime() Timestamp {
 	if m.voterTime == 0 {
 		return m.Birth
 	}
-	return min(max(m.voterTime, m.Birth-min(m.Birth, maxClockCorrection)), m.Birth+maxClockCorrection)
+	return min(m.voterTime, m.Birth+maxClockCorrection)
 }
 
 // recordDecision appends decision, and moves the decisions that are old at now behind the fence. It keeps

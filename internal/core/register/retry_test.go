@@ -1,9 +1,12 @@
 package register
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
@@ -72,11 +75,36 @@ func TestWrongClocksOfClientsDoNotShortenTheRetention(t *testing.T) {
 	require.Equal(t, now, state.Fence)
 }
 
-func TestWrongClocksOfVotersMoveADecisionOnlyWithinABound(t *testing.T) {
+func TestFastClocksOfVotersMoveADecisionOnlyWithinABound(t *testing.T) {
 	const birth = 10 * maxClockCorrection
 	for voterTime, expected := range map[Timestamp]Timestamp{
-		0: birth, 1: birth - maxClockCorrection, 2 * birth: birth + maxClockCorrection,
+		0: birth, 1: 1, 2 * birth: birth + maxClockCorrection,
 	} {
 		require.Equal(t, expected, (&Command{Birth: birth, voterTime: voterTime}).getDecisionTime())
 	}
+}
+
+func TestFastClientEvictsNoRecentDecision(t *testing.T) {
+	const now = 10 * maxClockCorrection
+	var state State
+	for number, birth := range append(slices.Repeat([]Timestamp{now}, 10), 2*now) {
+		command := makePut(uint64(number)+1, birth)
+		command.voterTime = now
+		require.Equal(t, StatusApplied, state.Apply(&command).Status)
+	}
+	require.Len(t, state.Decisions, 11)
+	require.Zero(t, state.Fence)
+}
+
+func TestHotPathForgetsAResultBeforeItsRetentionEnds(t *testing.T) {
+	const interval = 1_000_000 / 1500
+	var state State
+	for number := range uint64(decisionRetention/interval) - 1 {
+		command := makePut(number+1, Timestamp(number+1)*interval)
+		require.Equal(t, StatusApplied, state.Apply(&command).Status)
+	}
+	first := makePut(1, interval)
+	status := state.Apply(&first).Status
+	knownbugtest.ExpectSymptom(t, "hot-path-forgets-results-early", status == StatusFenced,
+		"at 1,500 puts a second, a retry within 3 s has status %d", status)
 }

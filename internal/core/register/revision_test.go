@@ -138,3 +138,11 @@ func TestPutAtARevisionIsACheckAndSet(t *testing.T) {
 	require.True(t, (&Command{Kind: CommandPut, RequiredRevision: &Revision{}}).isCheckAndSet())
 	require.False(t, (&Command{Kind: CommandPut}).isCheckAndSet())
 }
+
+func TestStabilityIgnoresTheClockOfTheWriter(t *testing.T) {
+	f := newHistoryFixture(t, 3, 0)
+	f.Apply(&Command{Kind: CommandPut, Birth: 1, IssuedAt: f.now + 3600*testSecond, voterTime: f.now})
+	f.now += minStableTime
+	f.applyPuts(5)
+	f.expectWrites(6, 5, 4, 1)
+}
