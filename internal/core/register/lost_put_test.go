@@ -385,3 +385,18 @@ func TestLostPutKeepsAFirstVersionThatHasNoCommit(t *testing.T) {
 	w.loseStripes(3)
 	w.expectLostPut(t, 2)
 }
+
+// A writer that meets another proposer submits its command with the limit of the committed version. An
+// import writes by check-and-set, so its lost put supersedes that command, which must then be told so.
+func TestCommandThatALostCheckAndSetSupersedesIsAnswered(t *testing.T) {
+	w := startLateWrite(t)
+	w.accept.Proposal.State.CheckedVersion = 2
+	w.loseAcceptedWrite(2)
+	put := makeCheckAndSet(9, 2)
+	put.VersionLimit = 2
+	result := w.runBallot(put)
+	require.True(t, result.IsChosen)
+	require.Equal(t, StatusSuperseded, result.Outcomes[0].Status)
+	put.VersionLimit = result.Proposal.State.Version + 1
+	require.Equal(t, Outcome{StatusApplied, 3}, w.writeSecret(t, put, "third"))
+}
