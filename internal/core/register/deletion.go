@@ -93,14 +93,9 @@ func (s *State) applyExpiry(command *Command) {
 	}
 	var kept []RetainedVersion
 	for _, version := range s.Retained {
-		switch isPinned := s.IsPinned(&version); {
-		case version.ExpiresAt > command.RetainedUntil, isPinned && s.IsLost:
+		if version.ExpiresAt > command.RetainedUntil || s.IsPinned(&version) {
 			kept = append(kept, version)
-		case isPinned:
-			// The ballot of each expiry checks the latest version again.
-			version.ExpiresAt = command.RetainedUntil + recheckInterval
-			kept = append(kept, version)
-		default:
+		} else {
 			s.Predecessors.addEvicted(&version)
 		}
 	}
@@ -119,16 +114,20 @@ func (v *Value) NewExpiry(now Timestamp) Command {
 	return Command{Kind: CommandExpire, IssuedAt: now, ExpectedVersion: v.Version, RetainedUntil: v.RetainedUntil}
 }
 
-// FindNextExpiry returns the earliest time at which a [CommandExpire] erases a write of s.
+// FindNextExpiry returns the earliest time at which a [CommandExpire] erases a write of s, or at which its
+// ballot is to check an unverified put again.
 func (s *State) FindNextExpiry() (dueAt Timestamp, isFound bool) {
 	dueAt = math.MaxUint64
+	if s.Predecessors.IsUnverified && !s.IsLost {
+		dueAt, isFound = s.Predecessors.CheckedAt+recheckInterval, true
+	}
 	for value := range s.AllVersions() {
 		if value.IsSoftDeleted() {
 			dueAt, isFound = min(dueAt, value.RetainedUntil), true
 		}
 	}
 	for index := range s.Retained {
-		if version := &s.Retained[index]; !version.IsErased() && (!s.IsLost || !s.IsPinned(version)) {
+		if version := &s.Retained[index]; !version.IsErased() && !s.IsPinned(version) {
 			dueAt, isFound = min(dueAt, version.ExpiresAt), true
 		}
 	}

@@ -277,8 +277,8 @@ func TestPutStaysUnverifiedUntilItsHoldersAnswer(t *testing.T) {
 		w.isCutOff = func(node placement.NodeID) bool { return node.Group == w.layout.Primaries[1] }
 		state := w.expireVersions(t)
 		require.True(t, !state.IsLost && state.Predecessors.IsUnverified, "%d lost stripes", lostCount)
-		_, hasRecheck := state.FindNextExpiry()
-		require.True(t, hasRecheck, "%d lost stripes", lostCount)
+		recheckAt, _ := state.FindNextExpiry()
+		require.Equal(t, 2*DefaultRetention+recheckInterval, recheckAt, "%d lost stripes", lostCount)
 		require.Equal(t, "first", string(w.readSelection(ReadSelection{Version: 1}).Secret))
 
 		if w.isCutOff = nil; isLost {

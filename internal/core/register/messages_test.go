@@ -30,7 +30,8 @@ func listSampleMessages() []codec.Message {
 		&State{
 			Value: Value{Version: 3, IsLost: true}, Decisions: []Decision{{Tag: 44, IsUnverified: true}},
 			History: History{Predecessors: Predecessors{
-				IsRecorded: true, FirstUnfinishedVersion: 2, IsUnverified: true, Evicted: []RetainedVersion{{Value: value}},
+				IsRecorded: true, FirstUnfinishedVersion: 2, IsUnverified: true, CheckedAt: 47,
+				Evicted: []RetainedVersion{{Value: value}},
 				Sources: []RefreshSource{{Version: 45, WriteID: writeID, RefreshedAt: 46, Locations: locations}},
 			}},
 		},

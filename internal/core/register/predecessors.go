@@ -9,8 +9,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-// recheckInterval, in microseconds, postpones the expiry of a pinned version whose successor may yet be verified.
-const recheckInterval Timestamp = 60_000_000
+// recheckInterval is the time in microseconds between the item checks of a put that is neither verified nor lost.
+const recheckInterval Timestamp = 20_000_000
 
 // Predecessors holds what a state needs if its unfinished writes lose their items. A write is unfinished until a
 // ballot has seen witnesses of its commit.
@@ -29,6 +29,8 @@ type Predecessors struct {
 	// IsUnverified is true if a ballot has found no evidence of the items of the latest version. Its predecessors
 	// are then pinned: they are retained, whatever the version limit and their ExpiresAt.
 	IsUnverified bool
+	// CheckedAt is the voters' time of that ballot while IsUnverified is true, and otherwise 0.
+	CheckedAt Timestamp
 	// Evicted holds the predecessors that are not retained, in descending order of version.
 	Evicted []RetainedVersion
 	// Sources has one element for each version whose write is an unfinished refresh.
@@ -40,6 +42,9 @@ func (p *Predecessors) Code(c *codec.Codec) {
 	hasEvicted, hasSources := len(p.Evicted) > 0, len(p.Sources) > 0
 	c.Flags(&p.IsUnverified, &hasEvicted, &hasSources)
 	codec.Uint(c, &p.FirstUnfinishedVersion)
+	if p.IsUnverified {
+		codec.Uint(c, &p.CheckedAt)
+	}
 	if hasEvicted {
 		codec.List(c, &p.Evicted, (*RetainedVersion).Code)
 		c.Require(len(p.Evicted) > 0 && len(p.Evicted) <= MaxVersionCount)
@@ -52,8 +57,8 @@ func (p *Predecessors) Code(c *codec.Codec) {
 
 func (p *Predecessors) isEqual(other *Predecessors) bool {
 	return p.IsRecorded == other.IsRecorded && p.FirstUnfinishedVersion == other.FirstUnfinishedVersion &&
-		p.IsUnverified == other.IsUnverified && slices.Equal(p.Evicted, other.Evicted) &&
-		slices.Equal(p.Sources, other.Sources)
+		p.IsUnverified == other.IsUnverified && p.CheckedAt == other.CheckedAt &&
+		slices.Equal(p.Evicted, other.Evicted) && slices.Equal(p.Sources, other.Sources)
 }
 
 // RefreshSource holds the fields of a [Value] that a refresh has replaced.
@@ -115,14 +120,16 @@ func (s *State) hasFinishedWrite(writeID sharing.WriteID) bool {
 
 // startPut makes previousVersion, the latest before a put, a predecessor.
 func (p *Predecessors) startPut(previousVersion uint64) {
-	p.IsRecorded, p.IsUnverified = true, false
+	p.endPin()
+	p.IsRecorded = true
 	p.FirstUnfinishedVersion = cmp.Or(p.FirstUnfinishedVersion, previousVersion+1)
 }
 
 // finishPuts ends the predecessors of version. isLatest is true if no later version exists.
 func (p *Predecessors) finishPuts(version uint64, isLatest bool) {
 	if p.FirstUnfinishedVersion = version + 1; isLatest {
-		p.FirstUnfinishedVersion, p.IsUnverified = 0, false
+		p.endPin()
+		p.FirstUnfinishedVersion = 0
 	}
 	p.Evicted = deleteFromCopy(p.Evicted, func(evicted RetainedVersion) bool { return !p.isPredecessor(&evicted) })
 }
@@ -151,10 +158,12 @@ func (p *Predecessors) mergeVersions(first, second []RetainedVersion) []Retained
 }
 
 // pinPredecessors retains every predecessor until a ballot verifies the latest version, or a client ends it.
-func (s *State) pinPredecessors() {
+func (s *State) pinPredecessors(now Timestamp) {
 	s.setRetained(s.Predecessors.mergeVersions(s.Retained, s.Predecessors.Evicted))
-	s.Predecessors.IsUnverified, s.Predecessors.Evicted = true, nil
+	s.Predecessors.IsUnverified, s.Predecessors.CheckedAt, s.Predecessors.Evicted = true, now, nil
 }
+
+func (p *Predecessors) endPin() { p.IsUnverified, p.CheckedAt = false, 0 }
 
 // restartPinnedRetention gives each pinned version its whole retention time from now. A put or a destroy that
 // ends the pin could otherwise make the only readable version expire at once.

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -143,11 +144,11 @@ func (p *Proposer) verifyRefresh(state *State, version uint64) {
 func (p *Proposer) verifyPuts(state *State) {
 	check, isVerified := p.verifyWrite(&state.Value)
 	if state.markDecision(state.GetPayloadWriteID(), !isVerified); isVerified {
-		state.Predecessors.IsUnverified = false
+		state.Predecessors.endPin()
 		return
 	}
 	p.verification.unverifiedPut = check
-	state.pinPredecessors()
+	state.pinPredecessors(cmp.Or(p.listVoterClocks().getQuorumTime(), p.prepare.Ballot.Time))
 	for value := range new(*state).AllWrites() {
 		// The source of an unfinished refresh may have the items that the refresh lacks.
 		if !state.Predecessors.isUnfinished(value.Version) || state.IsUnfinishedRefresh(value) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/admin/rollback"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -88,12 +89,15 @@ func (c *cluster) runBulkJobs() {
 
 func TestLostPutsBlockNoOperation(t *testing.T) {
 	runCluster(t, clusterOptions{lacksWorker: true}, func(t *testing.T, c *cluster) {
-		secrets, deleted := c.createSecrets("live", 2, smallSecretSize), c.createSecrets("deleted", 1, smallSecretSize)
+		secrets, deleted := c.createSecrets("live", 3, smallSecretSize), c.createSecrets("deleted", 1, smallSecretSize)
 		paths, deletedPath, all := secrets.listPaths(), deleted.listPaths()[0], secretSet{"unwritten": nil}
 		c.waitUntilHealthy()
 		require.NoError(t, c.client.Delete(t.Context(), deletedPath))
 		maps.Copy(all, secrets)
 		maps.Copy(all, deleted)
+		time.Sleep(time.Second)
+		targetTime := time.Now()
+		time.Sleep(time.Second)
 		commands := map[string]register.Command{}
 		c.loseWrites(all, func(ctx context.Context, path string, wrap environmentWrapper) {
 			commands[path] = c.runWriter(ctx, path, generateValue(smallSecretSize), time.Now(), wrap).Command
@@ -129,6 +133,9 @@ func TestLostPutsBlockNoOperation(t *testing.T) {
 		_, err = c.client.CheckAndSet(t.Context(), paths[0], secrets[paths[0]], 2)
 		require.NoError(t, err)
 		c.verifySecrets(c.client, secretSet{paths[0]: secrets[paths[0]]})
+		_, err = c.runRollback(c.client, rollback.Options{Prefix: "live", TargetTime: targetTime})
+		require.NoError(t, err)
+		c.verifySecrets(c.client, secrets)
 	})
 }
 

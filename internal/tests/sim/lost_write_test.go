@@ -194,20 +194,11 @@ func (w *world) checkLostWriteDecision() {
 		w.counters[counterPinnedVersions]++
 		w.waitForConvergence(func() error {
 			if state.Predecessors.IsUnverified && !state.IsLost && w.liars == 0 {
-				(&client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}).startFence(path)
 				return errors.New("the lost put is still unverified")
 			}
 			return w.findDivergence()
 		})
 	}
-}
-
-func (c *client) startFence(path *pathRecord) {
-	c.startTask(func() {
-		ctx, cancel := c.WithTimeout(context.Background(), defaultTimeout)
-		defer cancel()
-		c.coordinator.SubmitCommand(ctx, path.name, register.Command{Kind: register.CommandFence}, 0)
-	})
 }
 
 // isLostVersion reports whether value is the put of p that the seed has destroyed, and is not erased.

@@ -86,7 +86,7 @@ var mutations = []struct {
 		{"core/register/learner.go", "value.RefreshedAt != 0 && !committed.HasWrite(value.WriteID)", "false"},
 	}, errUnavailable},
 	{"lost write: commit a put without its predecessor", []replacement{
-		{"core/register/verification.go", "\tstate.pinPredecessors()\n", "\tstate.Predecessors.IsUnverified = true\n"},
+		{"core/register/predecessors.go", "s.Retained, s.Predecessors.Evicted))", "s.Retained, nil))"},
 	}, errErasedCurrent},
 	{"lost write: keep a refresh without items", []replacement{
 		{"core/register/verification.go", "\tp.verifyRefresh(state, state.Version)\n", ""},
