@@ -36,7 +36,7 @@ A pinned predecessor is an ordinary retained version, so reads by number, delete
 
 **A plain read still refuses.** A put that two sites accepted has the records of one that was read. So has a put of one site that two others copied, if those rolled back together (`OMIT_COPIES`). A recovery could tell the second case apart by marking a copy only while all three other groups are current. That needs a sound "current" for each record and key range, through moves and suspensions, in code whose marks were refuted twice. It was not built. Nor does a worker put the predecessor again: no client would have written that version.
 
-The marks thus had no user left, and are deleted with about 250 lines. The seven tests that 7fe9ae12 weakened therefore cannot require the plain read again. Six now require the commit, the refusal by name and the readable predecessor; the seventh tested a mark.
+The marks thus had no user left, and are deleted with about 250 lines. The seven tests that 7fe9ae12 weakened therefore cannot require the plain read again. The cases of five now require, for a put too, the commit, the refusal by name and the readable predecessor. The other two tested the marks.
 
 ## What remains (by reading)
 
@@ -50,10 +50,13 @@ The marks thus had no user left, and are deleted with about 250 lines. The seven
 
 |Record of a settled path|Added bytes|
 |-|-|
-SIZES
+|A first version|5|
+|After a put under a limit of 3|2|
+|After a refresh|48|
+|After a put under a limit of 1|78|
 
 A ballot that adopts an unfinished put checks its items also if it applies a put on top, in parallel with the checks of its commands. A check waits for 5 reports in two stripes, not 4. An uncontended put sends no further message.
 
 ## Runs
 
-RUNS
+The new family of seeds, from 800,000 in each hundred million, destroys three stripes of an unfinished put or refresh before its random faults. 1,000 seeds of it passed.

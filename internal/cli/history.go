@@ -22,11 +22,12 @@ type versionReport struct {
 
 func newVersionReport(info client.VersionInfo) versionReport {
 	state := "erased"
-	if info.IsLost && info.HasSecret() {
+	switch {
+	case info.IsLost && info.HasSecret():
 		state = "lost"
-	} else if info.IsReadable() {
+	case info.IsReadable():
 		state = "readable"
-	} else if info.HasSecret() {
+	case info.HasSecret():
 		state = "deleted"
 	}
 	return versionReport{info.Version, state, info.CreatedAt, info.PutAt, info.ReplacedAt, info.DeletedAt, info.ExpiresAt}

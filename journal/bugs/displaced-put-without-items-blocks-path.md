@@ -37,3 +37,5 @@ The offsets `83000:83078` of all 21 [simulation families](../simulation.md) pass
 A model tester ran the script on the fix. It passed as it is, with `TWO_RESTARTS=1` and with `EARLIER_SITE=0`. With `FULL_RESTART=1` it passed once and failed once, on a path whose earlier put had exited with 0, so the refusal was right and the script's expectation wrong. On records, 67,452 histories with one rollback at a time omitted no chosen value. With two groups rolled back together, 14 of about 200,000 omitted a chosen, unreadable write that the earlier code kept. Both versions can then also omit a chosen, intact and uncommitted put below a lost one; this release acknowledges no such put.
 
 **Open again.** Skipping a put allowed [a stale read](read-put-is-omitted-after-three-losses.md), so a ballot now skips only refreshes. The script passed in its one run since, presumably without reaching that state. `register.TestPutOfOneGroupWithoutItemsBlocksItsPathAfterARestart` is expected to fail, and checks the remedy.
+
+**Final fix.** [A ballot commits the write, and keeps its predecessor](../lost-writes.md). That replaces the rules and remedies above. The tests are `register.TestPutOfOneGroupWithoutItemsBlocksNoBallotAfterARestart`. A plain read still refuses, and names the acknowledged version, which is readable by its number.

@@ -1,6 +1,6 @@
 # A lost put over a deleted secret blocks listings
 
-**Open. Found by** a model tester who examined [f7c88b0](put-without-items-replaces-acknowledged-version.md). Two sites accept a put over a soft-deleted secret, and its writer dies. The other two sites, and the 4 share homes in one of the first, return from earlier snapshots. With all nodes up, `list` of the directory and of the root then refuses. The deleted secret does not expire: `recover --write-id` returned it a minute after its retention.
+**Fixed. Found by** a model tester who examined [f7c88b0](put-without-items-replaces-acknowledged-version.md). Two sites accept a put over a soft-deleted secret, and its writer dies. The other two sites, and the 4 share homes in one of the first, return from earlier snapshots. With all nodes up, `list` of the directory and of the root then refuses. The deleted secret does not expire: `recover --write-id` returned it a minute after its retention.
 
 **Cause.** Since f7c88b0, no ballot commits a write without 8 shares over a secret, and a soft-deleted one counts. An expiry is such a ballot. The creation of the path therefore stays unfinished, for which a listing needs a read, and that refuses.
 
@@ -18,3 +18,5 @@ All were assessed by reading, and none was built.
 **Remedy.** A put or a destroy of the path that the error of `list` names. In one run of each on a cluster, `list` and `status` then succeeded. Until then, `undelete` ends indeterminate.
 
 **Test.** `register.TestLostPutOverADeletedSecretBlocksReadsAndExpiry` is expected to fail, and also checks the destroy. The script is `_scripts/finds/lost-put-over-deleted-secret-blocks-listing`.
+
+**Final fix.** [A ballot commits the write, and keeps its predecessor](../lost-writes.md). That replaces the rules and remedies above. The tests are `register.TestLostPutOverADeletedSecretBlocksNeitherReadsNorExpiry` and `integration.TestLostPutsBlockNoOperation`.

@@ -39,3 +39,5 @@ The first two only withhold accepts and commits, so they can add no stale read. 
 `TestLaterBallotKeepsAChosenWriteWithoutItems` and `TestBallotKeepsAChosenPutBelowALatePut` required the commit. They now require that the ballot adopts the write and proposes nothing. The first also requires that the ballot does not try to omit it, and commits it if it replaces no secret: otherwise it passed with `canOmitWrite` always true.
 
 **Runs.** The script needs no liar. With the two checks disabled, version 1 was replaced on 12 of 12 paths; with them, `recover` returned it on all 12. The offsets `93000:93070` of all 21 [simulation families](../simulation.md) passed, 1,470 seeds. They show only that the checks block nothing else, because no seed destroys three stripes.
+
+**Final fix.** [A ballot commits the write, and keeps its predecessor](../lost-writes.md). That replaces the rules and remedies above. The tests are `register.TestReportOfOneMemberEndsNoPredecessor` and `TestLostPutKeepsAFirstVersionThatHasNoCommit`, for the two bounds above.

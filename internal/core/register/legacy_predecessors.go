@@ -38,7 +38,7 @@ func (p *Proposer) findWitnessedCommit() (highest *Proposal) {
 			// A liar can pair a true earlier state with a false ballot, so the ballot needs its witness too.
 			if claimed := vote.getCommitted(); p.isCommitWitnessed(func(committed *Proposal) bool {
 				return committed.Ballot == claimed.Ballot && committed.State.Value == claimed.State.Value &&
-					committed.State.History.isEqual(&claimed.State.History)
+					committed.State.isEqual(&claimed.State.History)
 			}) {
 				highest = claimed
 			}

@@ -81,19 +81,22 @@ func TestTwoLostWritesBlockNoBallot(t *testing.T) {
 	}
 }
 
-// The first group alone accepts both refreshes, and returns from a snapshot between them.
-func TestBallotRevertsARestoredVoteBelowACopyFromItsOwnGroup(t *testing.T) {
-	w := startLateRefresh(t, false)
-	w.acceptEarlierPut(t, w.makeEarlierPut(), 0)
-	snapshot := w.records[w.layout.GetNode(0, 0)]
-	snapshot.Promises = nil
-	w.loseStripes(3)
-	w.deliverAccepts(1)
-	w.copyProposal(w.layout.Primaries[2:]...)
-	w.updateRecords(func(record *Record) { *record = snapshot }, 0)
-	w.restartGroups(0, 1)
-	require.True(t, w.runBallot(Command{Kind: CommandFence}).IsChosen)
-	w.expectSecret(t, "the read", "first")
+// The first group alone accepts both writes, and returns from a snapshot between them.
+func TestRestoredVoteBelowACopyFromItsOwnGroupBlocksNoBallot(t *testing.T) {
+	refresh, put := startLateRefresh(t, false), startLateWrite(t)
+	for _, w := range []*lateWrite{refresh, put} {
+		w.acceptEarlierPut(t, w.makeEarlierPut(), 0)
+		snapshot := w.records[w.layout.GetNode(0, 0)]
+		snapshot.Promises = nil
+		w.loseStripes(3)
+		w.deliverAccepts(1)
+		w.copyProposal(w.layout.Primaries[2:]...)
+		w.updateRecords(func(record *Record) { *record = snapshot }, 0)
+		w.restartGroups(0, 1)
+	}
+	require.True(t, refresh.runBallot(Command{Kind: CommandFence}).IsChosen)
+	refresh.expectSecret(t, "the read", "first")
+	put.expectLostPut(t, 2)
 }
 
 // Three groups choose the earlier put, which then loses its items.
@@ -133,10 +136,12 @@ func TestBallotRevertsThreeRefreshesWithoutItems(t *testing.T) {
 }
 
 func TestThreeLostPutsBlockNoBallot(t *testing.T) {
-	w := startLateWrite(t)
-	w.loseThreeWrites(t)
-	w.restartGroups(2, 3)
-	w.expectLostPut(t, 2)
+	for _, restarts := range [][]int{{}, {2, 3}} {
+		w := startLateWrite(t)
+		w.loseThreeWrites(t)
+		w.restartGroups(restarts...)
+		w.expectLostPut(t, 2)
+	}
 }
 
 func TestPutOfOneGroupWithoutItemsBlocksNoBallotAfterARestart(t *testing.T) {

@@ -148,7 +148,9 @@ func (p *Proposer) verifyPuts(state *State) {
 		return
 	}
 	p.verification.unverifiedPut = check
-	state.pinPredecessors(cmp.Or(p.listVoterClocks().getQuorumTime(), p.prepare.Ballot.Time))
+	var timed Command
+	p.listVoterClocks().setCommandTimes(&timed)
+	state.pinPredecessors(cmp.Or(timed.voterTime, p.prepare.Ballot.Time))
 	for value := range new(*state).AllWrites() {
 		// The source of an unfinished refresh may have the items that the refresh lacks.
 		if !state.Predecessors.isUnfinished(value.Version) || state.IsUnfinishedRefresh(value) {
