@@ -4,12 +4,16 @@
 
 **Cause.** It is [a cycle without a fifth site](cycle-without-fifth-site-fails-rebalance.md). Two handed-off stripes each need the other's region, and both remaining regions are at their limit.
 
-**Open.** Three ways were examined by reading, and none was built.
+**Fix.** `OmitBlockingStripe` already left out of a refresh the stripe that holds the site which the first move needs. It now also does so for the region, if both stripes have lost their primary groups. The omitted stripe is rebuilt at its target.
 
-|Way|Obstacle|
+|Rejected by reading|Reason|
 |-|-|
 |One refresh relocates both stripes|The dealer computes each relocated stripe, so it would see 8 shares|
-|Move one first, or omit it from a refresh|Meanwhile the loss of one region destroys the secret|
-|Copy both, and end both handoffs in one ballot|This keeps every limit if the sites differ, but needs a new command of the register|
+|Move one stripe first|One region then holds 12 shares|
+|Copy both, and end both handoffs in one ballot|It keeps all 16 shares, but needs a new command of the register|
 
-**Test.** `rebalance.TestLostStripeOfACycleIsNotRebuiltWithoutAFifthSite` is expected to fail.
+**Test.** `register.TestHandoffsOfALostRegionReachEveryPairOfTargets`.
+
+**Cost.** Such a secret has 12 shares until the run's rebuild, so the loss of a second region in that time can destroy it. Half of the older secrets have only 8 then.
+
+**Remains.** Cycles from other histories, and those that an earlier release has left, still need a fifth site.
