@@ -55,6 +55,9 @@ const (
 	TypeFindSuccessors Type = 141
 	TypeEndHoldOff     Type = 147
 
+	TypeCompareHandoffs Type = 142
+	TypeQueryCommits    Type = 143
+
 	TypeReplicateCheckpoint Type = 52
 	TypeWitnessSends        Type = 53
 	TypeAnnounceLife        Type = 170

@@ -136,14 +136,17 @@ func (a *Agent) confirmCopies(
 // emptyBallotBatchSize bounds the keys of one call of [Agent.learnStates] in a long series.
 const emptyBallotBatchSize = 16
 
-// learnStates runs an empty ballot for each of keys. A handoff group takes no part in
-// the synchronization of the primary groups, so after a lost commit notice or a
-// rollback only a ballot tells it that a stripe it cannot return is obsolete.
+// learnStates updates the records of keys, of which this member may have missed commits. It runs an empty ballot
+// for each key of which the voters report no later commit, because they may have lost that notice too.
 func (a *Agent) learnStates(ctx context.Context, keys []placement.KeyID) {
+	var unchanged []placement.KeyID
+	for batch := range slices.Chunk(keys, register.MaxVoteQuerySize) {
+		unchanged = append(unchanged, a.learnLaterCommits(ctx, batch)...)
+	}
 	ctx, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	a.RunAll(len(keys), func(index int) {
-		if record, err := a.Replica.GetRecord(keys[index]); err == nil {
+	a.RunAll(len(unchanged), func(index int) {
+		if record, err := a.Replica.GetRecord(unchanged[index]); err == nil {
 			a.Submit(ctx, record.Path, register.Command{Kind: register.CommandFence})
 		}
 	})

@@ -18,9 +18,8 @@ const (
 	formerRangeIdleFactor = 2
 )
 
-// checkFormerRanges runs an empty ballot for records that place a stripe in this group, in key ranges that
-// the group no longer keeps. No other group synchronizes those records, so after a rollback or a lost
-// commit notice only a ballot shows that their items are obsolete.
+// checkFormerRanges updates the records that place a stripe in this group, in key ranges that the group no longer
+// keeps. No other group synchronizes those records, so a rollback or a lost commit notice leaves their items obsolete.
 func (s *Scheduler) checkFormerRanges(ctx context.Context, _ *groupState) {
 	indexes := s.agent.Replica.ListFormerRanges()
 	if len(indexes) == 0 || !s.agent.Replica.IsReady() {

@@ -46,6 +46,7 @@ func (s *Scheduler) listJobs() []*job {
 		{run: s.returnQueuedStripes, isDue: s.isReturnDue, interval: idleInterval},
 		{run: s.announceHandoffs, isDue: s.isAnnouncementDue, interval: idleInterval},
 		{run: s.learnDueCommits, interval: learningInterval},
+		{run: s.checkHoldings, interval: holdingCheckInterval},
 		{run: s.checkFormerRanges, interval: formerRangeInterval},
 		{run: func(ctx context.Context, _ *groupState) { s.agent.ConfirmDepartures(ctx) }, interval: idleInterval},
 		{run: s.maintainBindings, isDue: s.isBindingMaintenanceDue, interval: idleInterval},

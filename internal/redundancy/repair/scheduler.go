@@ -61,6 +61,8 @@ type Scheduler struct {
 	handoffs      recentHandoffs
 	pending       pendingProgress
 	primaryGroups map[placement.GroupID]groupReachability
+	// differenceAges is the last result of [selectDueBuckets].
+	differenceAges map[replica.Bucket]uint
 	// formerRangePassCount counts the calls of checkFormerRanges since the group had no former range.
 	formerRangePassCount int
 	bindingsDueAt        time.Time

@@ -84,7 +84,8 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 		return n.retirements != nil // serveRetirement checks the sender.
 	case protocol.TypeAnnounceLife, protocol.TypeAnnounceEpoch, protocol.TypeWitnessSends, protocol.TypeQueryVotes:
 		return isNode
-	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords:
+	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords,
+		protocol.TypeCompareHandoffs, protocol.TypeQueryCommits:
 		return isNode
 	case protocol.TypeRebuildLosses:
 		return true // The rebuild service checks the rights.

@@ -137,6 +137,14 @@ func (n *node) handleRequest(request *transport.Request) {
 		serveTask(n, request, func(_ context.Context, message *catchup.ConfirmRequest) (codec.Message, error) {
 			return n.catchUp.HandleConfirm(message)
 		})
+	case protocol.TypeCompareHandoffs:
+		serveTask(n, request, func(_ context.Context, message *repair.HandoffComparison) (codec.Message, error) {
+			return n.agent.HandleHandoffComparison(request.Peer.Node.Group, message)
+		})
+	case protocol.TypeQueryCommits:
+		serveTask(n, request, func(_ context.Context, message *repair.CommitQuery) (codec.Message, error) {
+			return n.agent.HandleCommitQuery(message)
+		})
 	case protocol.TypeDescribeItems:
 		serveTask(n, request, func(ctx context.Context, message *repair.DescribeRequest) (codec.Message, error) {
 			return n.agent.HandleDescribe(ctx, message)

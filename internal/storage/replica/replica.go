@@ -123,6 +123,7 @@ type keyRange struct {
 	exceptions, vacancies fingerprintTable
 	expiries              expirySchedule
 	holders               []holderCount
+	handoffs              map[placement.GroupID]*handoffSet
 	active                map[placement.KeyID]*keyState
 	// primaryCount counts the stripes for which a committed value names this group as the primary group.
 	primaryCount int

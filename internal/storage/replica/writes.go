@@ -84,6 +84,7 @@ func (r *Replica) indexChangedWrites(keys *keyRange, key placement.KeyID, previo
 // countWrite adds change, which is 1 or -1, to each count of keys that covers value.
 func (r *Replica) countWrite(keys *keyRange, key placement.KeyID, value *register.Value, change int32) {
 	keys.countHolders(value, change)
+	keys.countHandoffs(key, value, change)
 	keys.primaryCount += int(change) * r.countPrimaryStripes(value)
 	keys.addExceptions(key, change*r.countExceptions(value))
 }
