@@ -8,6 +8,7 @@
 //
 //	go test ./internal/tests/sim                                          # the fixed batch
 //	go test ./internal/tests/sim -run TestSeeds -seeds 0:100000 -timeout 0
+//	go test ./internal/tests/sim -run TestSeeds -seeds 300000:310000      # with lost commit notices
 //	go test ./internal/tests/sim -run TestSeeds -seeds 1000000:1010000    # with map changes
 //	go test ./internal/tests/sim -run TestSeeds -seeds 2000000:2010000    # with a lost group
 //	go test ./internal/tests/sim -run TestSeeds -seeds 42 -events         # replay and print one seed

@@ -10,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
+	"github.com/wayward-custody/sharevault/internal/redundancy/repair"
 )
 
 const (
@@ -132,6 +133,10 @@ func (w *world) falsifyReply(x *exchange, honest codec.Message) codec.Message {
 			changed.Records = append(changed.Records, codec.Encode(&record))
 		}
 		return changed
+	case *register.VoteQueryReply:
+		return w.forgeLaterCommits(x)
+	case *repair.HandoffComparisonReply:
+		return w.forgeHandoffDigests(reply)
 	case *catchup.ConfirmReply:
 		changed, support := &catchup.ConfirmReply{}, drawElement(w, []catchup.Support{catchup.SupportNone, catchup.SupportCommitted})
 		for range reply.Supports {

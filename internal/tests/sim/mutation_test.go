@@ -99,6 +99,13 @@ var mutations = []struct {
 	}, errNotLinearizable},
 	{"liar: adopt one promise", []replacement{{"core/register/promises.go", "if isWitnessed(report.voters) {", "if true {"}}, errDivergentState},
 	{"liar: merge an unconfirmed commit", []replacement{{"redundancy/catchup/claims.go", "case c.isCommitted && c.isConfirmed():", "case c.isCommitted:"}}, errErasedCurrent},
+	{"lost notice: compare no handoff", []replacement{
+		{"redundancy/repair/holdings.go", "a.compareHandoffs(ctx, indexes)", "a.compareHandoffs(ctx, indexes[:0])"},
+	}, errNotConverged},
+	{"lost notice: believe one voter", []replacement{{
+		"redundancy/repair/latercommits.go", "learner.AddReport(stripe, e.node.Member, report)",
+		"learner.AddReport(stripe, 0, report); learner.AddReport(stripe, 1, report)",
+	}}, errErasedCurrent},
 	{"liar: believe one recovery", []replacement{
 		{"redundancy/catchup/service.go", "sourceCount = register.WitnessCount + 1", "sourceCount = register.WitnessCount - 1"},
 	}, errStaleQuorum},
@@ -206,7 +213,7 @@ func planSearch(name string, expected error) (arguments []string, failurePattern
 	scenario, _, _ := strings.Cut(name, ":")
 	firstSeed := map[string]int{
 		"rollback": firstRollbackSeed, "map change": firstMoveSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed,
-		"region":  firstRegionSeed,
+		"region": firstRegionSeed, "lost notice": firstHistoryLiarSeed + firstLostNoticeSeed,
 		"history": firstHistorySeed, "lost write": firstLostWriteSeed, "lying holder": firstLiarSeed + firstLostWriteSeed,
 	}[scenario]
 	seeds := fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount)

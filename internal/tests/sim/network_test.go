@@ -51,6 +51,8 @@ type network struct {
 	suspected connectivity
 	// The rates are probabilities per message.
 	lossRate, delayRate, duplicateRate float64
+	// noticeLossRate applies to commit notices, in addition to lossRate.
+	noticeLossRate float64
 	// envelopes holds, by group, delivered repair requests for later replay.
 	envelopes [maxSiteCount][]*exchange
 }
@@ -102,7 +104,7 @@ func (w *world) sendRequest(x *exchange) {
 	case !w.suspected.isConnected(sender, receiver):
 		w.endExchange(x, 0, nil, errCallFailed)
 		return
-	case w.isLost(sender, receiver):
+	case w.isLost(sender, receiver) || w.isDroppedNotice(x):
 		w.failExchange(x)
 		return
 	case w.drawEvent(w.lossRate):

@@ -218,6 +218,8 @@ func (n *node) handleRequest(x *exchange) {
 		w.recordProposal(decodeRequest[register.AcceptRequest](x))
 	case protocol.TypeRecoverGroup:
 		w.counters[counterGroupRecoveries]++
+	case protocol.TypeQueryCommits:
+		w.counters[counterCommitQueries]++
 	case protocol.TypeTaskResult:
 		w.counters[counterDelegatedTasks]++
 	default:
@@ -253,6 +255,10 @@ func newReply(messageType protocol.Type) codec.Message {
 		return new(catchup.FetchReply)
 	case protocol.TypeConfirmRecords:
 		return new(catchup.ConfirmReply)
+	case protocol.TypeQueryCommits:
+		return new(register.VoteQueryReply)
+	case protocol.TypeCompareHandoffs:
+		return new(repair.HandoffComparisonReply)
 	default:
 		return nil
 	}

@@ -172,6 +172,10 @@ func runSeed(options runOptions) (result runResult) {
 	if options.hasLostWrite() {
 		w.loseUnfinishedWrite()
 	}
+	checkErasures := func() {}
+	if options.hasLostNotices() {
+		checkErasures = w.startNoticeLoss()
+	}
 	for index := range w.clientCount {
 		w.startClient(w.getClientHost(index))
 	}
@@ -196,6 +200,7 @@ func runSeed(options runOptions) (result runResult) {
 	w.runFor(w.faultPeriod - w.now)
 	w.stopRandomFaults()
 	w.runFor(2 * time.Second)
+	checkErasures()
 	w.checkOperationsReturn()
 	w.waitForConvergence(w.findDivergence)
 	w.checkLostWriteDecision()
@@ -263,7 +268,7 @@ func newWorld(options runOptions) *world {
 		w.epochs = agreement{world: w}
 	}
 	fixture := drawElement(w, getFixtures()[:2])
-	if options.getScenario() >= firstMoveSeed {
+	if options.getScenario() >= firstMoveSeed || options.hasLostNotices() {
 		fixture = getFixtures()[1]
 	}
 	if options.hasRegions() {
