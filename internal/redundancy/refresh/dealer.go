@@ -111,7 +111,9 @@ func (d *Dealer) RefreshPath(ctx context.Context, target Target) (outcome Outcom
 		if writeErr != nil && filter.BelowVersion != 0 {
 			writeErr = fmt.Errorf("retained version below %d: %w", filter.BelowVersion, writeErr)
 		}
-		if err = cmp.Or(err, writeErr); !located.HasOlderMatch {
+		// Invariant: only a committed state shows that no write is left. A proposal may never be chosen.
+		mayHideOlderMatch := !located.IsCommitted && filter.matchesValue(&located.Value) && located.Value.Version > 1
+		if err = cmp.Or(err, writeErr); !located.HasOlderMatch && !mayHideOlderMatch {
 			break
 		}
 		filter.BelowVersion = located.Value.Version

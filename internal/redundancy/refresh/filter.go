@@ -44,10 +44,11 @@ func (f WriteFilter) selectValue(state *register.State) (selected *register.Valu
 	return selected, false
 }
 
-// findDueVersion returns the newest version of state that matches by its age, or 0.
+// findDueVersion returns the newest version of state that matches, or 0. It omits one that matches only by
+// its WriteID, whose caller lists it again if it remains.
 func (f WriteFilter) findDueVersion(state *register.State) uint64 {
 	for value := range state.AllWrites() {
-		if f.matchesValue(value) && GetDealTime(value) < f.DealtBefore {
+		if f.matchesValue(value) && (f.WriteID == sharing.WriteID{} || GetDealTime(value) < f.DealtBefore) {
 			return value.Version
 		}
 	}

@@ -32,7 +32,7 @@ func (m *LocateRequest) Code(c *codec.Codec) {
 // CommittedSummary describes a node's committed state.
 type CommittedSummary struct {
 	Ballot register.Ballot
-	// DueVersion is the newest version that the filter matches by its age, or 0.
+	// DueVersion is the result of [WriteFilter.findDueVersion].
 	DueVersion uint64
 }
 

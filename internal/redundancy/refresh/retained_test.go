@@ -75,3 +75,36 @@ func TestPassRefreshesAnOldRetainedWrite(t *testing.T) {
 	require.Zero(t, c.runPass().FailedCount)
 	require.Equal(t, []uint64{1}, c.listRefreshedVersions())
 }
+
+// acceptDestroy lets only group 0 accept a destroy of versions, which the next ballot omits.
+func (c *memoryCluster) acceptDestroy(versions ...uint64) {
+	proposal := c.chosen
+	proposal.Ballot.Time++
+	outcome := proposal.State.Apply(&register.Command{
+		Kind: register.CommandDelete, Deletion: register.DeletionDestroyed, Versions: versions,
+		WriteID: sharing.WriteID{9}, Birth: convertTime(time.Now()),
+	})
+	require.Equal(c.t, register.StatusApplied, outcome.Status)
+	c.mergeRecord(register.Record{Accepted: &proposal}, func(node placement.NodeID) bool { return node.Group == 0 })
+}
+
+func TestPassRefreshesAVersionBehindAnUnchosenDestroy(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.commitVersions(3*time.Hour, 2*time.Hour)
+	c.acceptDestroy(1)
+	require.True(t, c.runPass().IsComplete())
+	require.Equal(t, []uint64{2, 1}, c.listRefreshedVersions())
+}
+
+func TestUnchosenDestroyOfARecentPathIsNoSuccess(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.commitVersions(time.Minute)
+	c.acceptDestroy(1)
+	_, err := c.dealer.RefreshPath(t.Context(), Target{Path: testPath})
+	require.ErrorIs(t, err, ErrUnavailable)
+
+	c.submitCommand(t.Context(), testPath, register.Command{Kind: register.CommandFence})
+	outcome, err := c.dealer.RefreshPath(t.Context(), Target{Path: testPath})
+	require.NoError(t, err)
+	require.Equal(t, OutcomeRefreshed, outcome)
+}
