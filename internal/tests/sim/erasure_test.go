@@ -134,6 +134,8 @@ type handoffScenario struct {
 	*client
 	t    *testing.T
 	path *pathRecord
+	// endOutage reconnects the primary group.
+	endOutage func()
 }
 
 func (s *handoffScenario) runWrite(kind history.Kind) {
@@ -141,6 +143,17 @@ func (s *handoffScenario) runWrite(kind history.Kind) {
 	s.runRequest(s.path, kind, defaultTimeout, func(result history.Outcome) { outcome = result })
 	s.world.runUntil(2*defaultTimeout, func() bool { return outcome != "" })
 	require.Equal(s.t, history.Succeeded, outcome, "outcome of a %s", kind)
+}
+
+// runPutWithoutHandoff exchanges the outages of the two groups for the time of a put.
+func (s *handoffScenario) runPutWithoutHandoff() {
+	w, location := s.world, s.path.chosen.State.Locations[3]
+	endHandoffOutage := w.cutOffGroup(location.HandoffGroup)
+	s.endOutage()
+	w.runFor(5 * time.Second)
+	s.runWrite(history.Put)
+	w.cutOffGroup(location.PrimaryGroup)
+	endHandoffOutage()
 }
 
 func (s *handoffScenario) runRefresh() {
@@ -179,7 +192,11 @@ func TestHandoffGroupErasesAnEndedWriteWithoutANotice(t *testing.T) {
 		"destroy of a put without a notice, without a worker": {
 			endWrite: runDestroy, isPutNoticeLost: true, isWorkerless: true,
 		},
-		"eviction": {endWrite: runPut},
+		"eviction":                            {endWrite: runPut},
+		"eviction by a put without a handoff": {endWrite: (*handoffScenario).runPutWithoutHandoff},
+		"the same without the first notice, and without a worker": {
+			endWrite: (*handoffScenario).runPutWithoutHandoff, isPutNoticeLost: true, isWorkerless: true,
+		},
 		"expiry": {
 			policy: register.Policy{MaxVersions: 3, Retention: register.Timestamp(retention.Microseconds())}, endWrite: runPut,
 		},
@@ -194,7 +211,7 @@ func TestHandoffGroupErasesAnEndedWriteWithoutANotice(t *testing.T) {
 				e.isDead = e.isDead || testCase.isWorkerless && e.host >= firstWorkerHost
 			}
 			w.policy = testCase.policy
-			w.cutOffGroup(layout.Primaries[3])
+			s.endOutage = w.cutOffGroup(layout.Primaries[3])
 			if w.runFor(2 * time.Second); testCase.isPutNoticeLost {
 				w.noticeLossRate = 1
 			}
