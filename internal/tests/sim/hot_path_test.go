@@ -13,7 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/testbed/history"
 )
 
-var hotPathSeedsFlag = flag.Uint64("hot-path-seeds", 4, "the number of clusters in each test of a contended path")
+var hotPathSeedsFlag = flag.Uint64("hot-path-seeds", 6, "the number of clusters in each test of a contended path")
 
 // startRequestLoops makes each client repeat a request of kind for duration. The result counts the outcomes so far.
 func (w *world) startRequestLoops(clients []*client, kind history.Kind, duration time.Duration) map[history.Outcome]int {
