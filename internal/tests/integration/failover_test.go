@@ -187,7 +187,7 @@ func TestEachRegionFailsOverInTurn(t *testing.T) {
 			c.verifySecrets(inside, secrets)
 			c.waitForState(suspension.PhaseClosed)
 		}
-		c.waitUntilHealthy()
+		c.waitUntilSettled(secrets)
 		c.verifyAudit()
 	})
 }
@@ -268,7 +268,7 @@ func TestSurvivalGoalChangesOnARunningCluster(t *testing.T) {
 			}
 			return nil
 		})
-		c.waitUntilHealthy()
+		c.waitUntilSettled(secrets)
 		c.isolateSites(0, 1)
 		c.verifySecrets(c.regionClients[0], c.selectPairSecrets(secrets, 0, 1))
 	})

@@ -54,7 +54,9 @@ func (o *operator) recordStep() {
 }
 
 func (w *world) startOperator() {
-	w.mapExchangeRate = drawElement(w, []float64{0, 0.02, 1})
+	if w.mapExchangeRate = drawElement(w, []float64{0, 0.02, 1}); w.hasPairedMoves() {
+		w.mapExchangeRate = 1
+	}
 	o := &operator{endpoint: w.newClientEndpoint(operatorHost)}
 	o.dealer = o.newDealer()
 	o.startTask(func() {

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	firstSiteGoalSeed   = 700_000
 	firstRegionMoveSeed = 1_900_000
 	regionSeedCount     = 100_000
+	// A pair commits in only a tenth of the scenarios with moves. In the last pairedMoveSeedCount, the outages follow
+	// the first inheritance, omit the target of the first path's move, and meet no other scheduled fault.
+	pairedMoveSeedCount = 10_000
+	firstPairedMoveSeed = firstRegionMoveSeed + regionSeedCount - pairedMoveSeedCount
 
 	regionSiteCount = 6
 	// regionFaultPeriod has room for several suspensions.
@@ -34,11 +39,24 @@ const (
 
 func TestRegionFailover(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, firstRegionSeed, 8, counterSuspensions, counterPairCommits, counterPairSiteRestarts)
-	checkSeeds(t, firstSiteGoalSeed, 1, counterRegionFaults)
-	checkSeeds(t, firstLiarSeed+firstRegionSeed, 2, counterLies)
-	checkSeeds(t, firstRegionMoveSeed, 1, counterInheritances)
+	checkSeeds(t, firstRegionSeed, 16, counterSuspensions, counterPairCommits, counterPairSiteRestarts)
+	checkSeeds(t, firstSiteGoalSeed, 3, counterRegionFaults)
+}
+
+func TestRegionFailoverWithLiars(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, firstLiarSeed+firstRegionSeed, 4, counterSuspensions, counterLies)
+}
+
+func TestRegionFailoverDuringMoves(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, firstRegionMoveSeed, 3, counterInheritances)
+	checkSeeds(t, firstPairedMoveSeed, 8, counterSuspensions, counterInheritances)
 	checkSeeds(t, firstHistorySeed+firstRegionMoveSeed+77_003, 1) // A range moves to a suspended site.
+}
+
+func (o *runOptions) hasPairedMoves() bool {
+	return o.hasScenarioFrom(firstRegionMoveSeed) && o.getScenario() >= firstPairedMoveSeed
 }
 
 func (o *runOptions) hasScenarioFrom(firstSeed uint64) bool {
@@ -85,12 +103,15 @@ func (w *world) getHighestState() *suspension.State {
 
 // scheduleRegionFaults adds consecutive outages to the random faults. Most of them hit two groups of the first path.
 func (w *world) scheduleRegionFaults() {
-	if w.drawEvent(0.7) {
+	if w.drawEvent(0.7) || w.hasPairedMoves() {
 		// Frequent losses and delays leave few suspensions that open and close.
 		w.lossRate, w.delayRate, w.voteInterruptionRate = w.lossRate/10, w.delayRate/10, w.voteInterruptionRate/10
 	}
 	if w.hasRegionGoal() && w.drawEvent(0.9) {
 		w.runUntil(3*time.Second, func() bool { return w.getHighestState().Phase == suspension.PhaseClosed })
+	}
+	if w.hasPairedMoves() {
+		w.runUntil(3*time.Second, func() bool { return w.counters[counterInheritances] >= placement.GroupSize })
 	}
 	for startAt := w.drawDuration(500 * time.Millisecond); w.now+startAt < w.faultPeriod; {
 		duration := min(time.Second+w.drawDuration(5*time.Second), w.faultPeriod+time.Second-w.now-startAt)
@@ -103,7 +124,11 @@ func (w *world) failTwoSites(duration time.Duration) {
 	w.counters[counterRegionFaults]++
 	groups := w.clusterMap.GetPrimaries(w.paths[0].key)
 	w.random.Shuffle(len(groups), func(a, b int) { groups[a], groups[b] = groups[b], groups[a] })
-	if w.drawEvent(0.4) {
+	index := w.paths[0].key.GetRange()
+	if move, isMoving := w.clusterMap.FindMove(index); isMoving && w.hasPairedMoves() {
+		target := slices.Index(groups[:], w.clusterMap.Ranges[index][move.Stripe])
+		groups[target], groups[len(groups)-1] = groups[len(groups)-1], groups[target]
+	} else if w.drawEvent(0.4) {
 		groups[1] = groups[0] ^ 1 // The other site of its region.
 	}
 	if w.drawEvent(0.2) {

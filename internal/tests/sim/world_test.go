@@ -194,7 +194,7 @@ func runSeed(options runOptions) (result runResult) {
 	if options.hasRegions() {
 		w.scheduleRegionFaults()
 	}
-	if !options.hasRegions() || w.drawEvent(0.6) {
+	if !options.hasRegions() || w.drawEvent(0.6) && !options.hasPairedMoves() {
 		w.scheduleFaults()
 	}
 	w.runFor(w.faultPeriod - w.now)
