@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -39,9 +38,13 @@ func indexPutsByValue(r *record) map[int]operation {
 }
 
 func indexFinalReads(r *record) map[string]operation {
+	return indexReads(r, func(o operation) bool { return o.IsFinal })
+}
+
+func indexReads(r *record, matches func(operation) bool) map[string]operation {
 	reads := map[string]operation{}
 	for _, o := range r.Operations {
-		if o.IsFinal {
+		if matches(o) {
 			reads[o.Path] = o
 		}
 	}
@@ -107,24 +110,29 @@ func findLatestWrites(history []operation, start, end time.Duration) []operation
 }
 
 func checkFinalReads(r *record, v *verdict) {
-	reads := indexFinalReads(r)
+	checkReadOfEveryPath(r, v, indexReads(r, func(o operation) bool { return o.IsAfterLoad }), "at once after the load")
+	checkReadOfEveryPath(r, v, indexFinalReads(r), "after the wait")
+}
+
+// checkReadOfEveryPath requires that reads has, for each written path, an answer that a latest write explains.
+func checkReadOfEveryPath(r *record, v *verdict, reads map[string]operation, phase string) {
 	for path, history := range groupByPath(r.Operations) {
 		read := reads[path]
 		hasSameValue := func(write operation) bool { return write.ValueID == read.ValueID }
 		switch {
 		case !slices.ContainsFunc(history, operation.isWrite):
 		case !read.isAnswered():
-			v.addViolation("the final read of %s has no answer: %s", path, read.Message)
+			v.addViolation("the read of %s %s has no answer: %s", path, phase, read.Message)
 		case slices.ContainsFunc(history, func(o operation) bool { return o.Kind == kindUndelete }):
 			// The result of an undelete depends on earlier writes, so only a linearization explains the read.
 			if searchLinearization(history) != porcupine.Ok {
 				v.addViolation("no linearization explains %v", read)
 			}
-		case !slices.ContainsFunc(findLatestWrites(history, read.Start, math.MaxInt64), hasSameValue):
+		case !slices.ContainsFunc(findLatestWrites(history, read.Start, read.End), hasSameValue):
 			v.addViolation("no latest write explains %v", read)
 		}
 	}
-	v.addEvidence(len(reads), "paths read after the last fault")
+	v.addEvidence(len(reads), "paths read "+phase)
 }
 
 // checkSoftDeletion requires the secrets that were deleted during all faults to be restored. The check

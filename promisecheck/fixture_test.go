@@ -77,6 +77,7 @@ func newFixture() *fixture {
 	f.getOperation("list after put").Paths = []string{testChurnPath}
 	for _, name := range []string{"final static", "final hot", "final churn", "final hidden", "final undo"} {
 		f.getOperation(name).IsFinal = true
+		f.addReadAfterLoad(name)
 	}
 	f.addVersionReads()
 	f.addStatuses()
@@ -100,6 +101,15 @@ func newFixture() *fixture {
 		f.Probes = append(f.Probes, probe{topic, "probe", "0", "0"})
 	}
 	return f
+}
+
+// addReadAfterLoad adds a read with the result of the final read finalName, which it directly precedes.
+func (f *fixture) addReadAfterLoad(finalName string) {
+	read := *f.getOperation(finalName)
+	read.IsFinal, read.IsAfterLoad = false, true
+	read.Start, read.End = read.Start-2*time.Millisecond, read.Start-time.Millisecond
+	f.indexByName["read before "+finalName] = len(f.Operations)
+	f.Operations = append(f.Operations, read)
 }
 
 // addVersionReads reads the versions 3, 2 and 1 of testHotPath, whose latest is 4.
@@ -152,6 +162,7 @@ func newRegionFixture(goal survivalGoal) *fixture {
 func (f *fixture) appendFinalRead(name, path string, version, valueID int) {
 	f.appendOperation(name, "", kindGet, path, outcomeNotFound, version, valueID)
 	f.getOperation(name).IsFinal = true
+	defer f.addReadAfterLoad(name)
 	if valueID == 0 {
 		return
 	}

@@ -50,6 +50,10 @@ var violationsByPromise = map[string]mutations{
 		"lost undelete":          func(f *fixture) { f.setResult("final hidden", outcomeNotFound, 1, 0) },
 		"unreadable secret":      refuseOperation("final static"),
 		"deleted secret returns": func(f *fixture) { f.setResult("final churn", outcomeSuccess, 1, 6) },
+
+		"unreadable until the wait ends": refuseOperation("read before final static"),
+		"stale until the wait ends":      func(f *fixture) { f.setResult("read before final hot", outcomeSuccess, 2, 3) },
+		"not read before the wait":       func(f *fixture) { f.getOperation("read before final hot").IsAfterLoad = false },
 	},
 	"durable": {
 		"share missing after the crash": func(f *fixture) { delete(f.Recoveries[1].Secrets, testStaticPath) },

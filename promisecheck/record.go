@@ -86,7 +86,8 @@ type operation struct {
 	RequestedVersion int           // If not 0, an HTTP get reads this version instead of the latest.
 	HasFixedSite     bool          // Site is not assigned in rotation.
 	Token            string        `json:"-"` // If not empty, an HTTP request sends it instead of the token with all rights.
-	IsFinal          bool          // A get after the last write and the last fault.
+	IsAfterLoad      bool          // A get that follows the end of the load without a wait.
+	IsFinal          bool          // A get after the last write and the last fault, and after settlementDelay.
 
 	Start, End  time.Duration
 	Outcome     outcome

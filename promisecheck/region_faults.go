@@ -59,7 +59,7 @@ func (s *scenario) applyRegionFaults(options runOptions) {
 		step{"lose a region for good", s.loseRegion},
 	)
 	stopLoad()
-	s.runSteps(step{"read every path", func() {
+	s.runSteps(step{"read every path at once", s.readAfterLoad}, step{"read every path again", func() {
 		s.recorder.executeForPaths(operation{Kind: kindUndelete}, listPaths(hiddenDirectory, hiddenPathCount))
 		s.readEveryPath()
 		s.probeDestruction()

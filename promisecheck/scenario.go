@@ -81,7 +81,7 @@ func (s *scenario) applySiteFaults(options runOptions) {
 		step{"restart drained nodes, refresh, and add a group", s.maintainCluster},
 	)
 	stopLoad()
-	s.runSteps(step{"read every path", func() {
+	s.runSteps(step{"read every path at once", s.readAfterLoad}, step{"read every path again", func() {
 		s.recorder.executeForPaths(operation{Kind: kindUndelete}, listPaths(hiddenDirectory, hiddenPathCount))
 		s.probeExpiry()
 		s.probeDestruction()
@@ -132,6 +132,11 @@ func (s *scenario) storeSecrets() {
 	for _, kind := range []operationKind{kindPut, kindDelete, kindGet} {
 		s.recorder.executeForPaths(operation{Kind: kind}, listPaths(hiddenDirectory, hiddenPathCount))
 	}
+}
+
+// readAfterLoad reads every path before the workers have had time to settle the last writes of the load.
+func (s *scenario) readAfterLoad() {
+	s.recorder.executeForPaths(operation{Kind: kindGet, IsAfterLoad: true}, s.recorder.listWrittenPaths())
 }
 
 // settlementDelay is twice the time after which a worker has completed or fenced an indeterminate write.

@@ -35,7 +35,7 @@ func (s *scenario) applyUnattendedFaults(options runOptions) {
 		step{"overload a gateway", s.overloadGateway},
 	)
 	stopLoad()
-	s.runSteps(step{"read every path", func() {
+	s.runSteps(step{"read every path at once", s.readAfterLoad}, step{"read every path again", func() {
 		s.recorder.executeForPaths(operation{Kind: kindUndelete}, listPaths(hiddenDirectory, hiddenPathCount))
 		s.readEveryPath()
 		s.probeDestruction()
