@@ -74,9 +74,10 @@ func (f policyField) readValue(set *signedset.Replica, limit uint64) (value uint
 	return min(value, limit)
 }
 
-func (f policyField) planEntry(set *signedset.Replica, value uint64) signedset.Content {
-	// The read may have missed an interrupted change, but the clock exceeds its version.
-	version := max(getPolicyVersion(set)+1, uint64(time.Now().UnixMilli()))
+func (f policyField) planEntry(set *signedset.Replica, siteTime time.Time, value uint64) signedset.Content {
+	// The read may have missed an interrupted change, but the sites' time exceeds its version. A version from
+	// one fast clock would outrank the later changes.
+	version := max(getPolicyVersion(set)+1, uint64(max(siteTime.UnixMilli(), 0)))
 	return signedset.Content{Key: f.getKey(), Version: version, Payload: binary.AppendUvarint(nil, value)}
 }
 
@@ -146,7 +147,11 @@ func (c *Client) UpdatePolicy(ctx context.Context, change PolicyChange) error {
 		return err
 	}
 	set := c.keyReference.signedSet
-	contents := change.planEntries(set)
+	clock, err := set.ReadEntriesAndClocks(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: the policy is unchanged: %w", ErrUnavailable, err)
+	}
+	contents := change.planEntries(set, clock.GetRange(time.Now()).SiteTime)
 	if len(contents) == 0 {
 		return nil
 	}
@@ -154,7 +159,7 @@ func (c *Client) UpdatePolicy(ctx context.Context, change PolicyChange) error {
 	if err := coordinator.CheckCaller(ctx); err != nil {
 		return fmt.Errorf("%w: the policy is unchanged: %w", ErrUnavailable, err)
 	}
-	err := set.WriteEntries(ctx, set.SignEntries(contents...)...)
+	err = set.WriteEntries(ctx, set.SignEntries(contents...)...)
 	if err == nil {
 		_, err = c.getReference(ctx, time.Now())
 	}
@@ -164,19 +169,19 @@ func (c *Client) UpdatePolicy(ctx context.Context, change PolicyChange) error {
 	return nil
 }
 
-func (p PolicyChange) planEntries(set *signedset.Replica) (contents []signedset.Content) {
+func (p PolicyChange) planEntries(set *signedset.Replica, siteTime time.Time) (contents []signedset.Content) {
 	if p.MaxVersions != nil {
-		contents = append(contents, fieldMaxVersions.planEntry(set, uint64(*p.MaxVersions)))
+		contents = append(contents, fieldMaxVersions.planEntry(set, siteTime, uint64(*p.MaxVersions)))
 	}
 	if p.RequiresCAS != nil {
 		var value uint64
 		if *p.RequiresCAS {
 			value = 1
 		}
-		contents = append(contents, fieldRequiresCAS.planEntry(set, value))
+		contents = append(contents, fieldRequiresCAS.planEntry(set, siteTime, value))
 	}
 	if p.VersionRetention != nil {
-		contents = append(contents, fieldRetentionMicroseconds.planEntry(set, uint64(p.VersionRetention.Microseconds())))
+		contents = append(contents, fieldRetentionMicroseconds.planEntry(set, siteTime, uint64(p.VersionRetention.Microseconds())))
 	}
 	return contents
 }

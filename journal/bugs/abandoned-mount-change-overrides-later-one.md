@@ -4,7 +4,7 @@
 
 **Cause.** Only the register's writer ran the check of the caller. `UpdatePolicy` writes to the signed set, and took its version from the clock after the pause.
 
-**Fix.** It runs that check, which includes the token and the bound of 25 s, after it has chosen the version and before it sends. A change that starts after the caller has left thus has a later time. That order still needs the two gateways' clocks to agree: the signed set has no ballot that could fence an unsent entry.
+**Fix.** It runs that check, which includes the token and the bound of 25 s, after it has chosen the version and before it sends. A change that starts after the caller has left thus has a later time. That order rests on the sites' clocks: the signed set has no ballot that could fence an unsent entry.
 
 **Test.** `integration.TestChangeOfTheMountChecksItsCaller`.
 

@@ -18,6 +18,7 @@ type Clock struct {
 	QuorumTime time.Time
 	// The time of the median site was between earliestSiteTime and latestSiteTime at the local time measuredAt.
 	earliestSiteTime, latestSiteTime, measuredAt time.Time
+	readDuration                                 time.Duration
 }
 
 // TimeRange holds the present unless both the local clock and the median of the sites' clocks are wrong.
@@ -27,7 +28,7 @@ type Clock struct {
 // extends it. It is reported as expired only if it has expired at Earliest.
 type TimeRange struct {
 	Earliest, Latest time.Time
-	// SiteTime is the end that the sites' clocks support. It orders the changes of different hosts.
+	// SiteTime is the time that the sites' clocks support. It orders the changes of different hosts.
 	SiteTime time.Time
 }
 
@@ -51,7 +52,7 @@ func newClock(siteTimes []time.Time, startedAt time.Time) Clock {
 	now := time.Now()
 	lowerMedian, upperMedian := siteTimes[(len(siteTimes)-1)/2], siteTimes[len(siteTimes)/2]
 	return Clock{
-		QuorumTime: siteTimes[0], measuredAt: now,
+		QuorumTime: siteTimes[0], measuredAt: now, readDuration: now.Sub(startedAt),
 		earliestSiteTime: lowerMedian, latestSiteTime: upperMedian.Add(now.Sub(startedAt) + time.Millisecond),
 	}
 }
@@ -69,6 +70,10 @@ func (c *Clock) GetRange(now time.Time) TimeRange {
 		result.Earliest, result.SiteTime = latestSiteTime.UTC(), latestSiteTime.UTC()
 	} else if earliestSiteTime := c.earliestSiteTime.Add(elapsed); wallTime.Before(earliestSiteTime) {
 		result.Latest, result.SiteTime = earliestSiteTime.UTC(), earliestSiteTime.UTC()
+	}
+	// If the sites are split evenly, the earlier time is the harmless version: the next change can exceed it.
+	if limit := c.earliestSiteTime.Add(elapsed + c.readDuration + maxSiteSkew); result.SiteTime.After(limit) {
+		result.SiteTime = limit.UTC()
 	}
 	return result
 }

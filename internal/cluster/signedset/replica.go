@@ -78,7 +78,7 @@ func (r *Replica) GetPeer() identity.Peer { return r.credentials.GetPeer() }
 func (r *Replica) GetCredentials() *identity.Credentials { return r.credentials }
 
 // GetSalt returns the salt of the cluster map, which distinguishes clusters that share an authority.
-func (r *Replica) GetSalt() []byte { return r.salt }
+func (s *Set) GetSalt() []byte { return s.salt }
 
 // MayBeRevoked is [Options.MayBeRevoked].
 func (r *Replica) MayBeRevoked(peer identity.Peer, certificate *x509.Certificate) bool {

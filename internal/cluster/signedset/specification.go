@@ -28,8 +28,7 @@ package signedset
 //     Payload: None. The target is a token, secret ID, role, generation, or the intent to revoke a
 //     generation.
 //   - Kind 9, policy. Subject: First byte: 0 for max_versions, 1 for cas_required, 2 for the retention in
-//     microseconds. Version: As for a role, but by its writer's clock.
-//     Payload: The value; 0 is the default.
+//     microseconds. Version: As for a role. Payload: The value; 0 is the default.
 //
 // # Token table of earlier releases
 //

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,7 +35,7 @@ func (a Admin) SetRole(ctx context.Context, role Role) (Role, error) {
 		var contents []signedset.Content
 		// The read can miss an interrupted change, which would outrank this one with an equal version.
 		content.Version = uint64(max(set.Time.SiteTime.UnixMilli(), 1))
-		_, _ = rand.Read(role.ID[:]) // crypto/rand.Read never returns an error.
+		role.ID = deriveRoleID(set.Set, role.Name)
 		if entry := set.GetEntry(content.Key); entry != nil {
 			content.Version = max(content.Version, entry.Version+1)
 			if previous := decodeRole(entry); previous != nil && set.IsRevoked(previous.ID.getRevocation()) {

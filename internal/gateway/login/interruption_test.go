@@ -127,3 +127,21 @@ func TestExcludedSubjectGetsNoTokenFromARevocationAlone(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestConcurrentCreationsOfARoleChooseOneID(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		deletedID := f.role.ID
+		require.NoError(t, f.admin.DeleteRole(t.Context(), f.role.Name))
+		// The second creation does not see the first, which has reached only site 0.
+		f.interruptChange(getRoleKey(f.role.Name).Subject, func(ctx context.Context, admin Admin) error {
+			_, err := admin.SetRole(ctx, f.role)
+			return err
+		})
+		first, err := Admin{f.OpenRegistry(f.IssueCredentials(tokentest.Operator), 0)}.ListRoles(t.Context())
+		require.NoError(t, err)
+		require.Len(t, first, 1)
+		f.IsolateSites(0)
+		require.Equal(t, first[0].ID, f.setRole(f.role).ID)
+		require.NotEqual(t, deletedID, first[0].ID)
+	})
+}

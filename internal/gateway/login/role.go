@@ -40,8 +40,18 @@ const (
 	MethodCertificate Method = "cert"
 )
 
-// RoleID is random, and stays the same until the role is deleted.
+// RoleID stays the same until the role is deleted. Only a holder of the cluster map can predict it.
 type RoleID [16]byte
+
+// deriveRoleID returns the first ID for name that no deletion has revoked, so concurrent creations choose the same.
+func deriveRoleID(set *signedset.Set, name string) RoleID {
+	for index := 0; ; index++ {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%s%x %d %s", roleLabel, set.GetSalt(), index, name))
+		if id := RoleID(digest[:]); !set.IsRevoked(id.getRevocation()) {
+			return id
+		}
+	}
+}
 
 // String returns id in the layout of a UUID, as Vault's role_id has it.
 func (id RoleID) String() string {
