@@ -180,8 +180,8 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 		if invalidCount -= deniedCount + damagedCount; err == nil && invalidCount > 0 {
 			err = fmt.Errorf("%d of %d records are invalid", invalidCount, recordCount)
 		} else if err == nil && damagedCount > 0 && f.isCheck {
-			err = fmt.Errorf("%w: %d of %d records are unreadable in the source", client.ErrUnavailable,
-				damagedCount, recordCount)
+			err = errors.Join(f.printValidCount(command, recordCount-damagedCount-deniedCount), fmt.Errorf(
+				"%w: %d of %d records are unreadable in the source", client.ErrUnavailable, damagedCount, recordCount))
 		} else if err == nil && deniedCount > 0 {
 			err = fmt.Errorf("%w: %d of %d records could not be read", client.ErrPermissionDenied, deniedCount, recordCount)
 		}
@@ -195,9 +195,13 @@ func (f *importFlags) runImport(command *cobra.Command, source *importSource) er
 			[]string(source.chain.UncheckedSelection))
 	}
 	if f.isCheck {
-		return printReport(command.OutOrStdout(), f.isJSON, map[string]int{"valid": totalCount}, fmt.Sprintf("%d records are valid\n", totalCount))
+		return f.printValidCount(command, totalCount)
 	}
 	return f.writeSecrets(command, importer, source, totalCount)
+}
+
+func (f *importFlags) printValidCount(command *cobra.Command, validCount int) error {
+	return printReport(command.OutOrStdout(), f.isJSON, map[string]int{"valid": validCount}, fmt.Sprintf("%d records are valid\n", validCount))
 }
 
 // openStateFile returns nil without --state, and in a dry run.

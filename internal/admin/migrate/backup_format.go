@@ -1,13 +1,14 @@
 package migrate
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 )
 
-// A backup is an age file of JSON Lines: backupHeader, one backupRecord per secret in byte order
+// A backup is an age file of JSON Lines: backupHeader, one backupRecord or backupOmission per secret in byte order
 // of the paths, and a trailer. The trailer marks the end of a backup that was decrypted beforehand.
 const (
 	backupHeaderPrefix = `{"format":"sharevault-backup",`
@@ -19,7 +20,40 @@ const (
 	// backupHeaderV1 starts a backup that has no trailer.
 	backupHeaderV1      = backupHeaderPrefix + `"format_version":1}`
 	backupTrailerPrefix = backupHeaderPrefix + `"secret_count":`
+	// backupOmissionPrefix starts a line that encodes a backupOmission.
+	backupOmissionPrefix = backupHeaderPrefix + `"omitted":`
 )
+
+// backupOmission is what an export has skipped: one path, or the key ranges that it could not list.
+type backupOmission struct {
+	Path           string `json:"path,omitempty"`
+	UnlistedRanges []int  `json:"unlisted_ranges,omitempty"`
+}
+
+func (o backupOmission) formatLine() string {
+	encoded, _ := json.Marshal(o) // Strings and integers always have an encoding.
+	return fmt.Sprintf("%s%s}\n", backupOmissionPrefix, encoded)
+}
+
+// parseOmission returns the record that reports the omission in text, which is the lineNumber-th line of its file.
+func parseOmission(text []byte, lineNumber int) Record {
+	var line struct{ Omitted backupOmission }
+	err := json.Unmarshal(text, &line)
+	record := Record{Line: lineNumber, Path: line.Omitted.Path, isExported: true}
+	switch {
+	case err != nil:
+		record.Err = errors.New("the backup is damaged: the line is no JSON object")
+	case record.Path != "":
+		record.Err = fmt.Errorf("%w: the export skipped %q", ErrDamagedSource, record.Path)
+	default:
+		record.Err = newUnlistedRangesError(line.Omitted.UnlistedRanges)
+	}
+	return record
+}
+
+func newUnlistedRangesError(ranges []int) error {
+	return fmt.Errorf("%w: the export could not list the key ranges %v, so it may lack their changes", ErrDamagedSource, ranges)
+}
 
 // backupRecordPattern matches the start of a line that encodes a backupRecord.
 var backupRecordPattern = regexp.MustCompile(`(?m)^\{"path":".*","version":\d+,"created_time":"`)

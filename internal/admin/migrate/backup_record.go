@@ -36,6 +36,11 @@ func (p provenance) addToMetadata(metadata *client.Metadata) {
 	metadata.Revision.Incarnation, metadata.PutAt = p.Incarnation, p.PutTime
 }
 
+// hasOnlySettings reports whether the cluster knew of no put and no destroy of the path.
+func (r *backupRecord) hasOnlySettings() bool {
+	return r.IsDeleted && r.Version == 0 && r.DestroyedVersion == 0 && r.DestroyedTime.IsZero()
+}
+
 func (r *backupRecord) getMetadata() client.Metadata {
 	metadata := client.Metadata{Version: r.Version, CreatedAt: r.CreatedTime}
 	r.addToMetadata(&metadata)

@@ -33,10 +33,10 @@ func (f *chainFile) listLinks() (links []*chainFile) {
 	return links
 }
 
-// startsAfter reports whether the cluster's time shows that other was finished before f started.
+// startsAfter reports whether the cluster's time shows that other was finished before f started. If only other has
+// format 3, and so the time of one host, the upgrade between them confirms that order.
 func (f *chainFile) startsAfter(other *chainFile) bool {
-	return min(f.header.FormatVersion, other.header.FormatVersion) > minSegmentFormatVersion &&
-		f.header.StartedTime.After(other.trailer.FinishedTime)
+	return f.header.FormatVersion > minSegmentFormatVersion && f.header.StartedTime.After(other.trailer.FinishedTime)
 }
 
 // sortFiles returns files, newest first. Links decide within a chain, and the times of the starts between chains.

@@ -1,6 +1,8 @@
 package migrate
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -9,6 +11,7 @@ import (
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/tests/clienttest"
@@ -195,4 +198,84 @@ func TestBackupOfAWipedClusterHidesNoSecret(t *testing.T) {
 	require.Equal(t, ImportCounts{Created: 1, Damaged: 2}, counts)
 	require.Contains(t, failures[0], "restore it with --as-of")
 	require.Equal(t, "a=2 b=1", c.describeRestore(ChainOptions{AsOf: beforeWipe}))
+}
+
+func TestSettingsAfterAWipeHideNoSecret(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("full", "", "kept=1", "purged=1", "deleted=1")
+	c.takeBackup("second", "full", "delete deleted")
+	c.wipeDisks()
+	for _, path := range []string{"kept", "purged", "deleted", "unwritten"} {
+		require.NoError(t, c.UpdateSettings(t.Context(), path, client.SettingsChange{MaxVersions: new(5)}))
+		c.addCommits(path)
+	}
+	c.takeBackup("third", "second", "purge purged")
+	store := new(clienttest.MemoryStore)
+	counts, _, _, err := runImport(t, Importer{Store: store}, c.openSource(ChainOptions{}), Position{})
+	require.NoError(t, err)
+	require.Equal(t, ImportCounts{Created: 1, Configured: 2, Deleted: 1}, counts)
+	require.Equal(t, "kept=1", describeStore(t, store))
+	require.Equal(t, "5 false map[] 1=1", describePath(t, store, "kept"))
+
+	c.takeBackup("new-chain", "")
+	counts, _, failures, err := runImport(t, Importer{Store: new(clienttest.MemoryStore)}, c.openSource(ChainOptions{}), Position{})
+	require.NoError(t, err)
+	require.Equal(t, ImportCounts{Configured: 2, Deleted: 1, Damaged: 1}, counts)
+	require.Regexp(t, `"kept".*restore it with --as-of`, failures[0])
+}
+
+// convertToFormat3 rewrites the headers of the backup name. offset is the error of the exporting host's clock.
+func (c *mockCluster) convertToFormat3(name string, offset time.Duration) {
+	directory := c.getDirectory(name)
+	for segment := range SegmentCount {
+		var lines [][]byte
+		file, err := readSegment(getSegmentFile(directory, segment, segmentSuffix), segment, []age.Identity{c.key}, func(line []byte) error {
+			lines = append(lines, bytes.TrimSpace(bytes.Clone(line)))
+			return nil
+		})
+		require.NoError(c.t, err)
+		index, err := loadSegmentIndex(directory, segment)
+		require.NoError(c.t, errors.Join(err, os.Remove(file.name), os.Remove(getSegmentFile(directory, segment, indexSuffix))))
+		index.header.FormatVersion, index.header.StartedTime, index.Recipients = 3, index.header.StartedTime.Add(offset), nil
+		writer, err := createSegment(directory, &index.header, []age.Recipient{c.key.Recipient()})
+		require.NoError(c.t, err)
+		for _, line := range lines {
+			require.NoError(c.t, writer.appendRecord(line))
+		}
+		require.NoError(c.t, errors.Join(writer.finishSegment(index, file.trailer.FinishedTime.Add(offset)), writer.Close()))
+	}
+}
+
+func TestLinkOfFormat3HidesNoLaterBackupOfFormat4(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("chain/full", "", "a=1")
+	c.convertToFormat3("chain/full", 0)
+	c.takeBackup("after-upgrade", "", "a=2", "b=1")
+	c.wipeDisks()
+	c.takeBackup("chain/second", "chain/full")
+	require.Equal(t, "a=2 b=1", c.describeRestore(ChainOptions{}))
+}
+
+func TestSingleFileNamesWhatItsExportHasSkipped(t *testing.T) {
+	c := newMockCluster(t)
+	c.applyChanges("a=1", "b=1")
+	c.unreadablePaths.Store("b", true)
+	var file bytes.Buffer
+	exporter := Exporter{
+		Limits: Limits{Concurrency: 1}, Store: c, Recipients: []age.Recipient{c.key.Recipient()},
+		OnProgress: func(int) {}, OnUnreadable: func(error) {},
+	}
+	_, err := exporter.WriteBackup(t.Context(), &file)
+	require.NoError(t, err)
+	restoreFile := func(selection ...string) (ImportCounts, []string) {
+		source := newTextSource(file.String(), FileOptions{Identities: []age.Identity{c.key}, Selection: selection})
+		counts, _, failures, err := runImport(t, Importer{Store: new(clienttest.MemoryStore)}, source, Position{})
+		require.NoError(t, err)
+		return counts, failures
+	}
+	counts, failures := restoreFile()
+	require.Equal(t, ImportCounts{Created: 1, Damaged: 1}, counts)
+	require.Contains(t, failures[0], `the export skipped "b"`)
+	counts, _ = restoreFile("a")
+	require.Equal(t, ImportCounts{Created: 1}, counts)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 )
 
@@ -44,6 +45,9 @@ type segmentReader struct {
 	laterStates map[pathDigest][]observedState
 	// A path is in skippedPaths from the record of an export that has skipped it until its next record with a state.
 	finishedPaths, skippedPaths map[pathDigest]bool
+	// settingsRecords holds the newest record of each path that the cluster had only configured. After a wipe, an
+	// earlier file can still have the secret of such a path, so the record is emitted only after the last file.
+	settingsRecords map[string]Record
 }
 
 func (c *Chain) readSegmentRecords(segment segmentHistory, matcher *pathMatcher, emit func(Record) error) error {
@@ -52,13 +56,11 @@ func (c *Chain) readSegmentRecords(segment segmentHistory, matcher *pathMatcher,
 		return err
 	}
 	if ranges := segment.selected.trailer.UnlistedRanges; len(ranges) > 0 {
-		err := emit(Record{Path: segment.selected.name, isFromChain: true, Err: fmt.Errorf(
-			"%w: the export could not list the key ranges %v, so it may lack their changes", ErrDamagedSource, ranges)})
-		if err != nil {
+		if err := emit(Record{Path: segment.selected.name, isFromChain: true, Err: newUnlistedRangesError(ranges)}); err != nil {
 			return err
 		}
 	}
-	reader := segmentReader{segment, matcher, emit, laterStates, map[pathDigest]bool{}, map[pathDigest]bool{}}
+	reader := segmentReader{segment, matcher, emit, laterStates, map[pathDigest]bool{}, map[pathDigest]bool{}, map[string]Record{}}
 	links := segment.selected.listLinks()
 	for index, file := range slices.Concat(segment.restored, segment.older) {
 		isLink, isOlder := slices.Contains(links, file), index >= len(segment.restored)
@@ -75,6 +77,14 @@ func (c *Chain) readSegmentRecords(segment segmentHistory, matcher *pathMatcher,
 			return err
 		}
 	}
+	for _, path := range slices.Sorted(maps.Keys(reader.settingsRecords)) {
+		if !matcher.matchPath(path) {
+			continue
+		}
+		if err := emit(reader.settingsRecords[path]); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -84,6 +94,7 @@ func (r *segmentReader) addRecord(stored *backupRecord, file *chainFile, isOlder
 	wasSkipped := r.skippedPaths[digest]
 	record.laterStates = r.laterStates[digest]
 	record.isSuperseded = wasSkipped || len(r.selected.trailer.UnlistedRanges) > 0 && file != r.selected
+	settingsRecord, hasLaterSettings := r.settingsRecords[stored.Path]
 	isEmitted := true
 	switch {
 	case stored.IsUnreadable:
@@ -91,9 +102,19 @@ func (r *segmentReader) addRecord(stored *backupRecord, file *chainFile, isOlder
 		r.laterStates[digest] = append(r.laterStates[digest], record.savedState)
 	case isOlder && !record.isSuperseded:
 		// A file that overlaps the selected one may have a path that was created after that.
-		r.finishedPaths[digest], isEmitted = true, !stored.IsDeleted && !slices.Contains(r.later, file)
+		r.finishedPaths[digest], isEmitted = !stored.hasOnlySettings(), !stored.IsDeleted && !slices.Contains(r.later, file)
 		clear(record.Value)
-		record.Value, record.Err = nil, errLostBeforeBackup
+		if record.Value, record.Err = nil, errLostBeforeBackup; isEmitted {
+			delete(r.settingsRecords, stored.Path)
+		}
+	case hasLaterSettings && stored.IsDeleted:
+		r.finishedPaths[digest], isEmitted = !stored.hasOnlySettings(), false
+	case stored.hasOnlySettings():
+		r.settingsRecords[stored.Path], isEmitted = record, false
+	case hasLaterSettings:
+		r.finishedPaths[digest], record.settings = true, settingsRecord.settings
+		record.Err = cmp.Or(record.Err, settingsRecord.Err)
+		delete(r.settingsRecords, stored.Path)
 	default:
 		r.finishedPaths[digest] = true
 	}

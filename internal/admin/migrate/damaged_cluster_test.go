@@ -149,7 +149,12 @@ func TestExportSavesWhatAnUnlistableClusterCanRead(t *testing.T) {
 				require.ErrorContains(t, omission, fmt.Sprintf("a/%05d", index+1))
 			}
 			restored := listResults(t, Importer{}, newTextSource(backup.String(), FileOptions{Identities: []age.Identity{key}}))
-			require.Len(t, restored, secretCount-len(omissions))
+			require.Len(t, restored, secretCount+len(expectedRanges))
+			require.Equal(t, "create ", restored[secretCount-2][:len("create ")])
+			require.Contains(t, restored[secretCount-1], `the export skipped "a/00001"`)
+			if len(expectedRanges) > 0 {
+				require.Contains(t, restored[secretCount], "could not list the key ranges [7]")
+			}
 		})
 	}
 }

@@ -253,7 +253,8 @@ func (d *decision) selectSettings() (next step, differs bool) {
 }
 
 // listSurplusVersions returns the readable versions below the latest that a mirror must delete, because the source has
-// removed them. If the source numbers its versions differently, any of them may be a copy of a removed one.
+// removed them. Without Vault's numbers, any of them may be a copy of a removed one: its metadata shows neither a purge
+// nor the fate of an evicted version.
 func (d *decision) listSurplusVersions() (versions []uint64) {
 	if !d.mirrorsDeletions || d.record.isSuperseded {
 		return nil
@@ -263,17 +264,15 @@ func (d *decision) listSurplusVersions() (versions []uint64) {
 		return !version.IsReadable() || version.Version == d.state.latestVersion
 	})
 	for _, version := range readable {
-		var isSurplus bool
+		isSurplus := true
 		switch {
-		case history == nil:
+		case d.record.isExported:
 			// The time of a copy's put says nothing about the age of its value.
 			copied := client.Metadata{Version: version.Version, CreatedAt: version.CreatedAt, Revision: d.state.revision}
 			isSurplus = d.record.savedState.judgeVersion(copied) != verdictIntact &&
 				(version.Version <= d.record.original.Version || d.state.incarnation != d.record.savedState.incarnation)
-		case d.keepsVersions:
+		case history != nil:
 			isSurplus = !slices.ContainsFunc(history.servedVersions, func(served client.Metadata) bool { return isCopy(version, served) })
-		default:
-			isSurplus = history.hasRemovedVersion || len(readable) > len(history.servedVersions)
 		}
 		if isSurplus {
 			versions = append(versions, version.Version)
@@ -291,7 +290,7 @@ func isCopy(version client.VersionInfo, original client.Metadata) bool {
 // checkVersions adds the versions that the source serves and the path lacks to last, and fails it without consent.
 func (d *decision) checkVersions(last step) step {
 	history := d.record.history
-	if last.err != nil || history == nil || !d.keepsVersions {
+	if last.err != nil || history == nil {
 		return last
 	}
 	for _, served := range history.servedVersions {

@@ -27,7 +27,7 @@ type Exporter struct {
 	// OnProgress is called after each secret.
 	OnProgress func(secretCount int)
 	// OnUnreadable, if set, receives the error of each secret that stays unavailable,
-	// which is then omitted. Otherwise such a secret fails the export.
+	// which the backup then only names. Otherwise such a secret fails the export.
 	OnUnreadable func(error)
 	// UnlistedRanges receives, if OnUnreadable is set, the key ranges that stay without a read
 	// quorum. The backup may lack secrets of theirs that OnUnreadable has not received.
@@ -55,7 +55,8 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 		case errors.Is(secret.readErr, client.ErrUnavailable) && e.OnUnreadable != nil:
 			unreadableCount++
 			e.OnUnreadable(secret.readErr)
-			return nil
+			_, err := buffered.WriteString(backupOmission{Path: secret.path}.formatLine())
+			return err
 		case secret.readErr != nil:
 			return secret.readErr
 		}
@@ -67,6 +68,9 @@ func (e *Exporter) WriteBackup(ctx context.Context, output io.Writer) (secretCou
 	})
 	if err == nil && e.Prefix != "" && secretCount+unreadableCount+len(e.UnlistedRanges) == 0 {
 		err = fmt.Errorf("%w: no secret is below --prefix %q", client.ErrNotFound, e.Prefix)
+	}
+	if err == nil && len(e.UnlistedRanges) > 0 {
+		_, err = buffered.WriteString(backupOmission{UnlistedRanges: e.UnlistedRanges}.formatLine())
 	}
 	if err == nil {
 		_, _ = buffered.WriteString(formatBackupTrailer(secretCount) + "\n")
@@ -128,6 +132,7 @@ func (e *Exporter) scanPaths(ctx context.Context, emit func(client.ScannedPath) 
 
 // encodedSecret is a line of the backup, or the reason why a path has none.
 type encodedSecret struct {
+	path    string
 	line    []byte
 	readErr error
 }
@@ -142,7 +147,7 @@ func (e *Exporter) encodeSecret(ctx context.Context, scanned client.ScannedPath)
 		return readBackupRecord(ctx, e.Store, path)
 	})
 	if err != nil || record == nil || record.IsDeleted {
-		return encodedSecret{readErr: cmp.Or(err, client.ErrNotFound)}, nil
+		return encodedSecret{path: path, readErr: cmp.Or(err, client.ErrNotFound)}, nil
 	}
 	defer clear(record.Value)
 	record.destruction = destruction{}

@@ -49,6 +49,10 @@ func readJSONLines(input textInput, refusesBackup bool, emit func(Record) error)
 		// Concatenated files have a byte order mark at the start of each.
 		switch trimmed := bytes.Trim(bytes.TrimPrefix(text, []byte(byteOrderMark)), " \t\r\n"); {
 		case len(trimmed) == 0:
+		case bytes.HasPrefix(trimmed, []byte(backupOmissionPrefix)):
+			if err := emit(parseOmission(trimmed, line)); err != nil {
+				return err
+			}
 		case bytes.HasPrefix(trimmed, []byte(backupHeaderPrefix)):
 			if err := framing.addMarker(string(trimmed)); err != nil {
 				return fmt.Errorf("line %d: %w", line, err)

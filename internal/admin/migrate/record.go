@@ -40,7 +40,7 @@ type Record struct {
 	original client.Metadata
 	// earlierVersions is empty unless the import keeps versions. The oldest comes first.
 	earlierVersions []client.Secret
-	// history is nil unless a server has listed the versions of the path.
+	// history is nil unless the import keeps the versions of a server.
 	history  *sourceHistory
 	settings client.SettingsChange
 	// losses describes the metadata that is not imported.
@@ -54,8 +54,6 @@ type Record struct {
 type sourceHistory struct {
 	// servedVersions holds those that the source returns and that a cluster can retain, oldest first.
 	servedVersions []client.Metadata
-	// hasRemovedVersion is true if the source has deleted or destroyed a version.
-	hasRemovedVersion bool
 	// mayOmitVersions is true if the operator accepts that the cluster lacks some of servedVersions.
 	mayOmitVersions bool
 }

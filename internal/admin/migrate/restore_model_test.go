@@ -182,7 +182,9 @@ func (m *restoreModel) predictState(lastRunNumber int) (paths map[string]modelPa
 	paths, destroyedTexts = map[string]modelPath{}, map[string][]string{}
 	backups, _ := m.listBackups(true)
 	for _, name := range m.pathNames {
-		newest, newestWritten := modelSnapshot{runNumber: -1}, modelSnapshot{runNumber: -1}
+		newest := modelSnapshot{runNumber: -1}
+		// newestVersioned has had a put or a purge. Settings alone say nothing about the value.
+		newestWritten, newestVersioned := newest, newest
 		for _, backup := range backups {
 			snapshot := backup.snapshots[name]
 			if snapshot.runNumber > lastRunNumber {
@@ -195,6 +197,13 @@ func (m *restoreModel) predictState(lastRunNumber int) (paths map[string]modelPa
 			if snapshot.isWritten && snapshot.runNumber > newestWritten.runNumber {
 				newestWritten = snapshot
 			}
+			if len(snapshot.values)+len(snapshot.destroyedTexts) > 0 && snapshot.runNumber > newestVersioned.runNumber {
+				newestVersioned = snapshot
+			}
+		}
+		if newestVersioned.getValue() != "" {
+			newestVersioned.label = newestWritten.label
+			newestWritten = newestVersioned
 		}
 		// An increment keeps what a wipe has removed, and a full backup only names it.
 		if paths[name] = newestWritten.modelPath; newestWritten.runNumber < newest.fullRunNumber {

@@ -261,7 +261,7 @@ func (s *VaultSource) readMetadata(ctx context.Context, record *Record, latest v
 	if record.Value != nil {
 		losses = s.convertSettings(record, settings, latest)
 	}
-	if settings != nil {
+	if s.options.KeepsVersions {
 		versionLosses, err := s.readHistory(ctx, record, settings)
 		if err != nil {
 			return err

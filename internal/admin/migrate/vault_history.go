@@ -41,8 +41,7 @@ func (s *VaultSource) readVersion(
 	return secret, content.Metadata, err
 }
 
-// readHistory sets the history of record, and its earlier versions if the import keeps them. It returns what a
-// cluster cannot store of those.
+// readHistory sets the history of record and its earlier versions. It returns what a cluster cannot store of those.
 func (s *VaultSource) readHistory(ctx context.Context, record *Record, settings *vaultSettings) (losses []metadataLoss, err error) {
 	history := &sourceHistory{mayOmitVersions: slices.Contains(s.options.DroppedMetadata, MetadataVersions)}
 	latestVersion := cmp.Or(record.original.Version, settings.CurrentVersion)
@@ -53,21 +52,18 @@ func (s *VaultSource) readHistory(ctx context.Context, record *Record, settings 
 		}
 		listed, isRetainable := settings.Versions[number], latestVersion-number < client.MaxVersionLimit
 		secret := client.Secret{Metadata: client.Metadata{Version: number, CreatedAt: listed.CreatedTime}}
-		isServed, isCopied := !listed.IsDestroyed && listed.DeletionTime == "", s.options.KeepsVersions && isRetainable && record.Value != nil
+		isServed, isCopied := !listed.IsDestroyed && listed.DeletionTime == "", isRetainable && record.Value != nil
 		// A deletion_time may be in the future. Only a read tells that without comparing two clocks.
-		if s.options.KeepsVersions && !listed.IsDestroyed && (isCopied || !isServed) {
+		if !listed.IsDestroyed && (isCopied || !isServed) {
 			if secret, _, err = s.readVersion(ctx, record.Path, number); err != nil {
 				clear(secret.Value)
 				return nil, fmt.Errorf("version %d: %w", number, err)
 			}
 			isServed = secret.Value != nil
 		}
-		switch {
-		case !isServed:
-			history.hasRemovedVersion = true
-		case isRetainable:
+		if isServed && isRetainable {
 			history.servedVersions = append(history.servedVersions, secret.Metadata)
-		case s.options.KeepsVersions:
+		} else if isServed {
 			excessVersions = append(excessVersions, number)
 		}
 		if !isServed || !isCopied {

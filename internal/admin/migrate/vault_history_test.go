@@ -150,13 +150,15 @@ func TestCutOverDeletesTheVersionsThatVaultHasRemoved(t *testing.T) {
 }
 
 func TestCutOverWithoutNumbersDeletesTheCopyOfARemovedVersion(t *testing.T) {
-	vault := historyVault{versions: map[string]string{"leaked": "rr", "rotated": "rr"}}
+	// The source shows the same metadata for a rotated path as for one that was purged and then written three times.
+	vault := historyVault{versions: map[string]string{"leaked": "rr", "recreated": "rr", "unchanged": "rr"}}
 	importer := newVersionImporter(t, 10)
 	importer.KeepsVersions = false
 	vault.importSecrets(t, importer)
-	vault.versions = map[string]string{"leaked": "rxr", "rotated": "rrr"}
+	vault.versions = map[string]string{"leaked": "rxr", "recreated": "rrr", "unchanged": "rr"}
 	importer.ShouldOverwrite, importer.MirrorsDeletions = true, true
-	require.Equal(t, "overwrite leaked|overwrite rotated", vault.importSecrets(t, importer))
+	require.Equal(t, "overwrite leaked|overwrite recreated|unchanged unchanged", vault.importSecrets(t, importer))
 	require.Equal(t, "[2]", listReadableVersions(t, importer.Store, "leaked"))
-	require.Equal(t, "[2 1]", listReadableVersions(t, importer.Store, "rotated"))
+	require.Equal(t, "[2]", listReadableVersions(t, importer.Store, "recreated"))
+	require.Equal(t, "[1]", listReadableVersions(t, importer.Store, "unchanged"))
 }

@@ -1,0 +1,100 @@
+package migrate
+
+import (
+	"context"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
+)
+
+func TestDestroyedCopyAfterAReturnToSnapshotsIsRestored(t *testing.T) {
+	c := newMockCluster(t)
+	c.applyChanges("a=1", "a=2", "a=leaked")
+	backup := c.takeFileBackup()
+	c.wipeDisks()
+	c.applyChanges("a=1", "a=leaked", "a=3", "a=4", "a=5", "a=6")
+	c.destroyVersion("a", 2)
+	history, err := c.GetHistory(t.Context(), "a")
+	require.NoError(t, err)
+	// Unlike a wipe, a snapshot of version 1 keeps the incarnation.
+	source := func(ctx context.Context, start Position, emit func(Record) error) error {
+		return backup(ctx, start, func(record Record) error {
+			record.original.Revision.Incarnation = history.Revision.Incarnation
+			return emit(record)
+		})
+	}
+	lines := listResults(t, Importer{Store: c, ShouldOverwrite: true}, source)
+	knownbugtest.ExpectSymptom(t, "restore-revives-copy-after-snapshots", describeStore(t, c) == "a=leaked", "results %q", lines)
+}
+
+func TestChainsOfFormat3CanHideNewerData(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("first", "", "a=1")
+	c.takeBackup("slow-clock", "", "a=2")
+	c.convertToFormat3("slow-clock", -time.Hour)
+	c.takeBackup("other-chain", "", "a=3")
+	c.wipeDisks()
+	c.takeBackup("second", "first")
+	for _, name := range []string{"first", "other-chain", "second"} {
+		c.convertToFormat3(name, 0)
+	}
+	for _, names := range [][]string{{"first", "slow-clock"}, {"first", "other-chain", "second"}} {
+		restored := c.describeRestore(ChainOptions{}, names...)
+		knownbugtest.ExpectSymptom(t, "restore-misorders-chains", restored == "a=1", "%q yield %q", names, restored)
+	}
+}
+
+func TestIncrementOfFormat3AcceptsAnotherRecipient(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("full", "", "a=1")
+	c.convertToFormat3("full", 0)
+	otherKey, err := age.GenerateHybridIdentity()
+	require.NoError(t, err)
+	exporter := c.newExporter("full")
+	exporter.Recipients = []age.Recipient{otherKey.Recipient()}
+	_, err = exporter.WriteDirectory(t.Context(), c.getDirectory("second"))
+	knownbugtest.ExpectSymptom(t, "unchecked-backup-arguments", err == nil, "the export returned %v", err)
+}
+
+func TestShardWithoutTheOtherSegmentsAcceptsAnUnmatchedSelection(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("full", "", "a=1")
+	require.NoError(t, os.Remove(getSegmentFile(c.getDirectory("full"), SegmentCount-1, segmentSuffix)))
+	source := c.openSource(ChainOptions{Shard: parseShard(t, "1/2"), Selection: Selection{"typo"}})
+	_, _, _, err := runImport(t, Importer{Store: c}, source, Position{})
+	knownbugtest.ExpectSymptom(t, "unchecked-backup-arguments", err == nil, "the import returned %v", err)
+}
+
+func TestWhollyFilteredPageEndsAVaultDirectory(t *testing.T) {
+	vault := &mockVault{paths: []string{"a", "b", "hidden-1", "hidden-2", "z"}, paginationLimit: 2}
+	lines, _ := vault.importSecrets(t, VaultOptions{})
+	knownbugtest.ExpectSymptom(t, "filtered-page-ends-vault-directory", slices.Equal(lines, []string{"create a", "create b"}),
+		"results %q", lines)
+}
+
+// readRecordingStore records the latest version that each read has found.
+type readRecordingStore struct {
+	Store
+	versions []uint64
+}
+
+func (s *readRecordingStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
+	secret, history, err := s.Store.GetWithHistory(ctx, path)
+	s.versions = append(s.versions, secret.Version)
+	return secret, history, err
+}
+
+func TestReaderSeesAnEarlierVersionDuringItsImport(t *testing.T) {
+	vault, importer := historyVault{versions: map[string]string{"a": "rr"}}, newVersionImporter(t, 3)
+	store := &readRecordingStore{Store: importer.Store}
+	importer.Store = store
+	require.Equal(t, "create a", vault.importSecrets(t, importer))
+	knownbugtest.ExpectSymptom(t, "import-exposes-earlier-version", slices.Contains(store.versions, 1), "versions %v", store.versions)
+}
