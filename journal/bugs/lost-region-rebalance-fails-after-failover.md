@@ -4,16 +4,21 @@
 
 **Cause.** It is [a cycle without a fifth site](cycle-without-fifth-site-fails-rebalance.md). Two handed-off stripes each need the other's region, and both remaining regions are at their limit.
 
-**Fix.** `OmitBlockingStripe` already left out of a refresh the stripe that holds the site which the first move needs. It now also does so for the region, if both stripes have lost their primary groups. The omitted stripe is rebuilt at its target.
+**Open.** Three ways were examined, and only the omission was built.
 
-|Rejected by reading|Reason|
+|Way|Obstacle|
 |-|-|
 |One refresh relocates both stripes|The dealer computes each relocated stripe, so it would see 8 shares|
-|Move one stripe first|One region then holds 12 shares|
-|Copy both, and end both handoffs in one ballot|It keeps all 16 shares, but needs a new command of the register|
+|Move one first, or omit it from a refresh|Meanwhile the loss of one region destroys the secret|
+|Copy both, and end both handoffs in one ballot|This keeps every limit if the sites differ, but needs a new command of the register|
 
-**Test.** `register.TestHandoffsOfALostRegionReachEveryPairOfTargets`.
+**Undone.** Commit 0ccd19a4 omitted the stripe that blocks a region. The run then finished, but more secrets [depended on one region](rebalance-discards-stripe-of-whole-secret.md) meanwhile. A failed run loses nothing, so it is the lesser bug.
 
-**Cost.** Such a secret has 12 shares until the run's rebuild, so the loss of a second region in that time can destroy it. Half of the older secrets have only 8 then.
+|Remaining sites by region|Enumerated placements|With an omitted stripe, without and with the commit|Blocked without it|
+|-|-|-|-|
+|2, 2|48|24, 24|0|
+|3, 3|1,584|432, 720|288|
+|2, 2, 2|4,320|1,080, 1,080|0|
+|3, 3, 3|94,176|13,932, 19,332|0|
 
-**Remains.** Cycles from other histories, and those that an earlier release has left, still need a fifth site.
+**Tests.** `register.TestHandoffsOfALostRegionAwaitEachOthersRegion` and `rebalance.TestLostStripeOfACycleIsNotRebuiltWithoutAFifthSite` are expected to fail. `register.TestHandoffsOfALostRegionPassThroughAThirdRegionWithAllStripes` fails with that commit.

@@ -80,8 +80,7 @@ func RefreshAwaitsRebuild(clusterMap *placement.Map, key placement.KeyID, value 
 // OmitBlockingStripe returns the locations that a refresh before a move covers. A stripe whose
 // primary group is removed cannot leave its holder, and gets no other group until the present
 // move of its key range ends. If that move needs the holder's site, the result assigns the stripe
-// to the removed group, so that the refresh omits it and a rebuild restores it. So it does if the move
-// also replaces a removed group, and needs the holder's region: the two stripes could then await each other for ever.
+// to the removed group, so that the refresh omits it and a rebuild restores it.
 func (l *Locations) OmitBlockingStripe(clusterMap *placement.Map, key placement.KeyID) Locations {
 	targets := clusterMap.GetPrimaries(key)
 	blocking := slices.IndexFunc(targets[:], clusterMap.IsRemoved)
@@ -91,9 +90,7 @@ func (l *Locations) OmitBlockingStripe(clusterMap *placement.Map, key placement.
 	site, result := clusterMap.GetSite(l[blocking].GetHolder()), *l
 	result[blocking] = StripeLocation{PrimaryGroup: targets[blocking]}
 	for stripe, target := range targets {
-		needsRegion := !clusterMap.IsRemoved(target) && clusterMap.IsRemoved(l[stripe].PrimaryGroup) &&
-			l.awaitsRegion(clusterMap, targets, stripe) && !result.awaitsRegion(clusterMap, targets, stripe)
-		if stripe != blocking && (clusterMap.GetSite(target) == site || needsRegion) && result.HasDistinctSites(clusterMap) {
+		if stripe != blocking && clusterMap.GetSite(target) == site && result.HasDistinctSites(clusterMap) {
 			return result
 		}
 	}

@@ -79,38 +79,3 @@ func TestEveryMoveKeepsTheRegionLimitAndEnds(t *testing.T) {
 		}
 	}
 }
-
-// The secret was written during the failover of region c, which is then lost. The test enumerates its other primary
-// groups, its handoffs, and both targets.
-func TestHandoffsOfALostRegionReachEveryPairOfTargets(t *testing.T) {
-	clusterMap := newRangeMap("aaabbbccc")
-	assignments := slices.DeleteFunc(listAssignments(clusterMap), func(groups [placement.StripeCount]placement.GroupID) bool {
-		clusterMap.Ranges[0] = groups
-		return slices.Max(groups[:]) >= 6 || clusterMap.CountRangesBeyondRegionLimit() > 0
-	})
-	for group := 6; group < len(clusterMap.Groups); group++ {
-		clusterMap.Groups[group].State = placement.GroupRemoved
-	}
-	for _, holders := range assignments {
-		for _, targets := range assignments {
-			if !slices.Equal(holders[2:], targets[2:]) {
-				continue
-			}
-			model := moveModel{clusterMap: clusterMap}
-			model.startWrite(holders)
-			for stripe, lost := range []placement.GroupID{6, 7} {
-				model.value.Locations[stripe] = StripeLocation{
-					PrimaryGroup: lost, IsHandedOff: true, HandoffGroup: holders[stripe], OtherSites: model.sites[stripe],
-				}
-			}
-			for _, second := range []placement.GroupID{7, targets[1]} {
-				clusterMap.Ranges[0] = [...]placement.GroupID{targets[0], second, targets[2], targets[3]}
-				model.applySteps(t)
-			}
-			// The second stripe may still need a refresh, which follows the rebuild.
-			require.Equal(t, targets[0], model.value.Locations[0].GetHolder(), "holders %v, targets %v", holders, targets)
-			require.True(t, model.value.Locations[1].GetHolder() == targets[1] ||
-				RefreshAwaitsRebuild(clusterMap, placement.KeyID{}, &model.value), "holders %v, targets %v", holders, targets)
-		}
-	}
-}
