@@ -15,5 +15,6 @@ func TestDrainForcesNoThirdStripeIntoARegion(t *testing.T) {
 	inLargeRegion, inSmallRegion := Selection{Groups: []placement.GroupID{0}}, Selection{Groups: []placement.GroupID{4}}
 	require.ErrorContains(t, Change{Drained: inSmallRegion}.applyTo(clusterMap.CreateSuccessor()), "one region would hold 3")
 	require.NoError(t, Change{Drained: inLargeRegion}.applyTo(clusterMap.CreateSuccessor()))
-	require.NoError(t, Change{Lost: inSmallRegion}.applyTo(clusterMap.CreateSuccessor()))
+	require.ErrorContains(t, Change{Lost: inSmallRegion}.applyTo(clusterMap.CreateSuccessor()), "--exceed-region-limit")
+	require.NoError(t, Change{Lost: inSmallRegion, ExceedsRegionLimit: true}.applyTo(clusterMap.CreateSuccessor()))
 }
