@@ -91,7 +91,7 @@ var mutations = []struct {
 	{"lost write: keep a refresh without items", []replacement{
 		{"core/register/verification.go", "\tp.verifyRefresh(state, state.Version)\n", ""},
 	}, errLostWriteSaved},
-	{"lying holder: believe each item report", []replacement{
+	{"liar: believe each item report", []replacement{
 		{"core/register/itemcheck.go", "(reported &^ repeated).All()", "(reported &^ reported &^ repeated).All()"},
 	}, errLostWriteSaved},
 	{"liar: believe one commit in a read", []replacement{
@@ -140,6 +140,7 @@ var directedTests = map[string]directedTest{
 	"map change: inherit from donors with the old map": {
 		"redundancy/catchup", "TestDonorWithThePreviousMapIsNoDonorOfAnInheritance",
 	},
+	"liar: believe each item report":              {"core/register", "TestReportOfOneMemberEndsNoPredecessor"},
 	"lost group: count it as a donor":             {"redundancy/catchup", "TestRemovedGroupIsNoDonorOfAnInheritance"},
 	"region: recover from any partner":            {"redundancy/catchup", "TestGroupOfAPairWaitsForItsPartner"},
 	"history: commit a lost refresh by a ballot":  {"tests/sim", "TestLostRefreshKeepsItsVersionAndBlocksNoWrite"},
@@ -214,7 +215,7 @@ func planSearch(name string, expected error) (arguments []string, failurePattern
 	firstSeed := map[string]int{
 		"rollback": firstRollbackSeed, "map change": firstMoveSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed,
 		"region": firstRegionSeed, "lost notice": firstHistoryLiarSeed + firstLostNoticeSeed,
-		"history": firstHistorySeed, "lost write": firstLostWriteSeed, "lying holder": firstLiarSeed + firstLostWriteSeed,
+		"history": firstHistorySeed, "lost write": firstLostWriteSeed,
 	}[scenario]
 	seeds := fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount)
 	return []string{"-run", "^TestSeeds$", ".", "-seeds", seeds, "-max-failures", "1", "-class", expected.Error()},
