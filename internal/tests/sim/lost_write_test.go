@@ -211,7 +211,9 @@ func (p *pathRecord) countPinnedVersions(state *register.State) (count int) {
 	for index := range state.Retained {
 		version := &state.Retained[index]
 		// The ballot that pins a version can also end the pin.
-		isPredecessor := p.lostWrite != nil && version.WriteID == p.lostWrite.predecessor && state.WriteID == p.lostWrite.id
+		isPredecessor := slices.ContainsFunc(state.Decisions, func(decision register.Decision) bool {
+			return decision.IsUnverified && decision.Version > version.Version
+		})
 		if isPredecessor || state.IsPinned(version) || slices.Contains(p.pinnedVersions, version.Version) {
 			p.pinnedVersions, count = append(p.pinnedVersions, version.Version), count+1
 		}
