@@ -59,4 +59,13 @@ A ballot that adopts an unfinished put checks its items also if it applies a put
 
 ## Runs
 
-The new family of seeds, from 800,000 in each hundred million, destroys three stripes of an unfinished put or refresh before its random faults. 1,000 seeds of it passed.
+The new family of seeds, from 800,000 in each hundred million, destroys three stripes of an unfinished put or refresh before its random faults. At 4d7b6474 and its predecessor, these new seeds passed:
+
+|Seeds|Offsets|Count|
+|-|-|-|
+|That family, in each of the 5 hundred millions|`801000:801200`|1,000, with 519 lost puts and 481 lost refreshes|
+|The 50 [earlier families](simulation.md#the-final-run)|`61000:61080`|4,000|
+
+In the second row, ballots also pinned a predecessor in 5 families, where no write had lost three stripes. One such seed on another branch tripped the checker's limit of retained versions with an erased entry, so that check now allows an ended pin.
+
+On processes, the scripts of the lost refresh and of the lost put over a deleted secret each passed their one run. The simulation has no rebuild or listing; `integration.TestLostPutsBlockNoOperation` covers those.
