@@ -34,6 +34,8 @@ A pinned predecessor is an ordinary retained version, so reads by number, delete
 
 **Wrong guess: the expiry of the pinned version is early enough to check an unverified put again.** That is 7 days. With one site down at the first ballot, the path would have timed out its reads, and failed `status`, for that long. The state now has `CheckedAt`, and voters ask for a ballot every 20 s.
 
+**Wrong guess: a version that was pinned can simply stay retained once the put is verified.** Under a limit of 1, an ordinary outage then kept an overwritten secret for 7 days. Seed 607159 showed it. The state now remembers which versions only the pin retains, and the verification evicts them again.
+
 **A plain read still refuses.** A put that two sites accepted has the records of one that was read. So has a put of one site that two others copied, if those rolled back together (`OMIT_COPIES`). A recovery could tell the second case apart by marking a copy only while all three other groups are current. That needs a sound "current" for each record and key range, through moves and suspensions, in code whose marks were refuted twice. It was not built. Nor does a worker put the predecessor again: no client would have written that version.
 
 The marks thus had no user left, and are deleted with about 250 lines. The seven tests that 7fe9ae12 weakened therefore cannot require the plain read again. The cases of five now require, for a put too, the commit, the refusal by name and the readable predecessor. The other two tested the marks.
@@ -65,6 +67,8 @@ The new family of seeds, from 800,000 in each hundred million, destroys three st
 |-|-|-|
 |That family, in each of the 5 hundred millions|`801000:801200`|1,000, with 519 lost puts and 481 lost refreshes|
 |The 50 [earlier families](simulation.md#the-final-run)|`61000:61080`|4,000|
+
+After the fix for seed 607159, 400 further seeds of the new family passed.
 
 In the second row, ballots also pinned a predecessor in 5 families, where no write had lost three stripes. One such seed on another branch tripped the checker's limit of retained versions with an erased entry, so that check now allows an ended pin.
 

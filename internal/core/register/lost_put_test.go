@@ -287,9 +287,7 @@ func TestPutStaysUnverifiedUntilItsHoldersAnswer(t *testing.T) {
 		}
 		require.Equal(t, []Outcome{{StatusApplied, 2}}, w.runBallot(w.command).Outcomes)
 		w.expectSecret(t, "the read", "second")
-		state = w.commitState(t, Command{Kind: CommandFence})
-		state.Apply(new(state.NewNextExpiry(math.MaxUint64)))
-		require.Nil(t, state.FindVersion(1))
+		require.Zero(t, w.readSelection(ReadSelection{Version: 1}).Value, "the version limit is 1")
 	}
 }
 
@@ -399,4 +397,17 @@ func TestCommandThatALostCheckAndSetSupersedesIsAnswered(t *testing.T) {
 	require.Equal(t, StatusSuperseded, result.Outcomes[0].Status)
 	put.VersionLimit = result.Proposal.State.Version + 1
 	require.Equal(t, Outcome{StatusApplied, 3}, w.writeSecret(t, put, "third"))
+}
+
+// The ballot that verifies the put is not committed, and the put then loses its items.
+func TestPredecessorIsPinnedAgainAfterAVerification(t *testing.T) {
+	w := startLateWrite(t)
+	w.deliverAccepts(placement.StripeCount)
+	w.loseStripes(2)
+	w.isCutOff = func(node placement.NodeID) bool { return node.Group == w.layout.Primaries[1] }
+	require.True(t, w.commitState(t, Command{Kind: CommandFence}).Predecessors.IsUnverified)
+	w.isCutOff = nil
+	w.interruptFences(1)
+	w.loseStripes(3)
+	w.expectLostPut(t, 2)
 }

@@ -31,7 +31,7 @@ type Predecessors struct {
 	IsUnverified bool
 	// CheckedAt is the voters' time of that ballot while IsUnverified is true, and otherwise 0.
 	CheckedAt Timestamp
-	// Evicted holds the predecessors that are not retained, in descending order of version.
+	// Evicted holds the predecessors that only a pin retains, in descending order of version.
 	Evicted []RetainedVersion
 	// Sources has one element for each version whose write is an unfinished refresh.
 	Sources []RefreshSource
@@ -120,6 +120,9 @@ func (s *State) hasFinishedWrite(writeID sharing.WriteID) bool {
 
 // startPut makes previousVersion, the latest before a put, a predecessor.
 func (p *Predecessors) startPut(previousVersion uint64) {
+	if p.IsUnverified {
+		p.Evicted = nil // They are retained, and this put applies its own limit to them.
+	}
 	p.endPin()
 	p.IsRecorded = true
 	p.FirstUnfinishedVersion = cmp.Or(p.FirstUnfinishedVersion, previousVersion+1)
@@ -160,7 +163,17 @@ func (p *Predecessors) mergeVersions(first, second []RetainedVersion) []Retained
 // pinPredecessors retains every predecessor until a ballot verifies the latest version, or a client ends it.
 func (s *State) pinPredecessors(now Timestamp) {
 	s.setRetained(s.Predecessors.mergeVersions(s.Retained, s.Predecessors.Evicted))
-	s.Predecessors.IsUnverified, s.Predecessors.CheckedAt, s.Predecessors.Evicted = true, now, nil
+	s.Predecessors.IsUnverified, s.Predecessors.CheckedAt = true, now
+}
+
+// unpinPredecessors undoes pinPredecessors, so that a verified put evicts what it would have evicted at first.
+func (s *State) unpinPredecessors() {
+	if s.Predecessors.IsUnverified {
+		s.Retained = deleteFromCopy(s.Retained, func(retained RetainedVersion) bool {
+			return slices.ContainsFunc(s.Predecessors.Evicted, func(v RetainedVersion) bool { return v.Version == retained.Version })
+		})
+	}
+	s.Predecessors.endPin()
 }
 
 func (p *Predecessors) endPin() { p.IsUnverified, p.CheckedAt = false, 0 }

@@ -144,7 +144,7 @@ func (p *Proposer) verifyRefresh(state *State, version uint64) {
 func (p *Proposer) verifyPuts(state *State) {
 	check, isVerified := p.verifyWrite(&state.Value)
 	if state.markDecision(state.GetPayloadWriteID(), !isVerified); isVerified {
-		state.Predecessors.endPin()
+		state.unpinPredecessors()
 		return
 	}
 	p.verification.unverifiedPut = check
