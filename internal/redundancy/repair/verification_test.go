@@ -122,6 +122,23 @@ func TestUnreadableItemIsNeitherConfirmedNorErased(t *testing.T) {
 	require.True(t, f.isCopyConfirmed(t))
 }
 
+// A ballot erases a put whose holders report too few items, so a transient read error must give no report.
+func TestItemCheckReportsOnlyAProvedAbsence(t *testing.T) {
+	f := newHomeFixture(t)
+	f.Replica.GetEpoch = func() (placement.Epoch, bool) { return f.view.Epoch, true }
+	getReport := func(writeID sharing.WriteID) register.ItemReport {
+		return *f.Replica.HandleItemCheck(&register.ItemCheckRequest{WriteName: sharing.WriteName{Key: f.name.Key, WriteID: writeID}})
+	}
+	absent := register.ItemReport{Epoch: f.view.Epoch}
+	f.faults.FailAllReads()
+	require.Zero(t, getReport(f.name.WriteID), "an unreadable item")
+	require.Equal(t, absent, getReport(sharing.WriteID{2}), "an item that was never stored")
+	f.faults.FailReads(nil)
+	require.Equal(t, register.ItemReport{Epoch: f.view.Epoch, Slots: 1 << f.item.Slot}, getReport(f.name.WriteID))
+	f.corruptItem()
+	require.Equal(t, absent, getReport(f.name.WriteID), "a corrupt item")
+}
+
 func TestRepairReplacesAnUnreadableItem(t *testing.T) {
 	f := newHomeFixture(t)
 	f.faults.FailReads(func(_ string, start, end int64) bool { return start <= 2048 && 2048 < end })

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
@@ -125,6 +126,9 @@ func namesWrite(state *register.State, writeID sharing.WriteID) bool {
 }
 
 // HandleItemCheck reports whether the node has an item of a write that it has just read and verified.
+//
+// Invariant: a report without a slot follows a read that proves the absence, because a ballot erases a write whose
+// holders report too few items. After a transient read error the report has no epoch, and so says nothing.
 func (r *Replica) HandleItemCheck(request *register.ItemCheckRequest) *register.ItemReport {
 	// An earlier epoch than that of the read can only make acceptors refuse the evidence.
 	report := new(register.ItemReport)
@@ -137,6 +141,8 @@ func (r *Replica) HandleItemCheck(request *register.ItemCheckRequest) *register.
 			report.Slots = report.Slots.Add(item.Slot)
 		}
 		clear(item.Data)
+	} else if !r.IsItemAbsent(request.WriteName) {
+		report.Epoch = placement.Epoch{}
 	}
 	return report
 }
