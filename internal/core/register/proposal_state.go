@@ -22,6 +22,7 @@ func (p *Proposer) proposeState() {
 		p.verifyUnfinishedWrites(&base)
 		state, outcomes := p.applyCommands(&base)
 		lostWrites, isVerified := p.verifyNewWrites(&state, &base)
+		p.verifyRepeatedPuts(&state, &base, outcomes)
 		switch {
 		case p.verification.isPending():
 		case p.omitUnverifiedPut(&state, &base):

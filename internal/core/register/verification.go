@@ -181,3 +181,20 @@ func (p *Proposer) verifyNewWrites(state, base *State) (lostWrites []sharing.Wri
 	}
 	return lostWrites, isVerified
 }
+
+// verifyRepeatedPuts changes the outcome of each put that base already holds, unless its items are verified.
+//
+// Invariant: a ballot reports a put of its state as saved only on evidence of its items. A commit is no such
+// evidence, because the items may be lost between the commit of one group and the repetition of the command.
+func (p *Proposer) verifyRepeatedPuts(state, base *State, outcomes []Outcome) {
+	for index := range p.commands {
+		command, outcome := &p.commands[index], &outcomes[index]
+		if command.Kind != CommandPut || outcome.Status != StatusApplied {
+			continue
+		}
+		value := base.FindVersion(outcome.Version)
+		if value != nil && state.HasWrite(value.WriteID) && !p.requireItemCheck(value.WriteID, &value.Locations).isVerified() {
+			outcome.Status = StatusUnverified
+		}
+	}
+}
