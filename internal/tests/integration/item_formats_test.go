@@ -67,7 +67,7 @@ func TestOneClusterServesBothFormats(t *testing.T) {
 		// Only the repaired and the rebuilt stripe remain.
 		c.killNodes(slices.Concat(listSiteNodes(2), listSiteNodes(3))...)
 		c.verifySecrets(c.client, secrets)
-		c.verifyNoViolation()
+		c.verifyNoViolation(append(listSiteNodes(1), placement.NodeID{Group: 0, Member: 0})...)
 	})
 }
 

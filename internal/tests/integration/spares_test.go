@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -62,13 +63,20 @@ func (c *cluster) waitUntilRenewed(secrets secretSet) {
 	})
 }
 
-// verifyNoViolation stops the cluster. No operator has declared the ends of the logs of the killed nodes.
-func (c *cluster) verifyNoViolation() {
+// verifyNoViolation stops the cluster, and requires that the audit finds no violation. The only exception is the
+// integrity of the logs of destroyedNodes, whose loss no operator has declared.
+func (c *cluster) verifyNoViolation(destroyedNodes ...placement.NodeID) {
 	require.NoError(c.t, c.client.Close())
 	c.killNodes(c.listNodes()...)
 	for _, claim := range c.runAudit(c.t).Claims {
-		if claim.Name != audit.ClaimLogIntegrity && claim.Status == audit.StatusViolated {
-			c.t.Errorf("claim %s is violated: %+v", claim.Name, claim)
+		if claim.Status != audit.StatusViolated {
+			continue
+		}
+		require.Equal(c.t, audit.ClaimLogIntegrity, claim.Name, "%+v", claim)
+		require.NotEmpty(c.t, claim.Findings)
+		for _, finding := range claim.Findings {
+			isSubject := func(id placement.NodeID) bool { return strings.HasPrefix(finding, "node "+id.String()) }
+			require.True(c.t, slices.ContainsFunc(destroyedNodes, isSubject), "the log of no destroyed node explains %q", finding)
 		}
 	}
 }
@@ -90,7 +98,7 @@ func TestSparesOutlastTheDeathOfEveryMember(t *testing.T) {
 		}
 		c.verifySecrets(c.client, secrets)
 		stopSecond()
-		c.verifyNoViolation()
+		c.verifyNoViolation(listSiteNodes(0)...)
 	})
 }
 
