@@ -44,9 +44,6 @@ var newStoredClusterFlag = flag.String("new-stored-cluster", "", "add the archiv
 // storedStatePatterns match the files that replace those of a new local cluster.
 var storedStatePatterns = []string{"data/node-*", "keys/*.nodekey", "keys/writer.keys", "message-logs"}
 
-// archivesWithTokenTable precede the signed set.
-var archivesWithTokenTable = []string{"format-1.zip", "format-2.zip", "format-5.zip"}
-
 // storedSecret is the expected state of a path. Value is nil if it is destroyed.
 type storedSecret struct {
 	Path        string    `json:"path"`
@@ -88,16 +85,14 @@ func verifyStoredCluster(b *binary, archiveFile string) {
 	verifyOfflineRecovery(b, stored, secrets)
 
 	installStoredCluster(b, stored)
-	if !slices.Contains(archivesWithTokenTable, filepath.Base(archiveFile)) {
-		trustStoredAuthority(b) // The entries of the signed set end with their authority.
-	}
+	trustStoredAuthority(b) // The gateways refuse stored tokens of another authority, which fails `status`.
 	b.runDevUp()
-	waitUntilWhole(b)
+	b.getStatus(exitSuccess)
 	verifyStoredSecrets(b, secrets)
 
 	// A repair uses the stored pieces and digests, and a refresh all stored items.
 	b.expectExitCode(exitSuccess, "dev", "replace", "rack:0/3")
-	waitUntilWhole(b)
+	b.getStatus(exitSuccess)
 	waitUntil(t, "every secret is refreshed", func() error { return b.checkCommand("refresh", "--max-age", "0") })
 	verifyStoredSecrets(b, secrets)
 	for index, secret := range secrets {
@@ -124,18 +119,6 @@ func verifyDefaultVersionLimit(b *binary) {
 	require.NoError(b.t, err)
 	require.EqualValues(b.t, max(storedMap.DefaultMaxVersions, 1), policy.GetVersionLimit(client.Settings{}))
 	require.NoError(b.t, vault.Close())
-}
-
-// waitUntilWhole ignores the gateways, which refuse the stored tokens of another authority.
-func waitUntilWhole(b *binary) {
-	waitUntil(b.t, "every stripe is whole", func() error {
-		var report status.Report
-		require.NoError(b.t, json.Unmarshal(b.runCommand(nil, "status", "--json").stdout.Bytes(), &report))
-		if !report.IsWhole {
-			return errors.New(report.Summary.FormatLine())
-		}
-		return nil
-	})
 }
 
 // installStoredCluster leaves a stopped local cluster with the state in the directory
@@ -198,14 +181,12 @@ func verifyStoredSecrets(b *binary, secrets []storedSecret) {
 	require.Equal(b.t, expectedPaths, strings.Fields(string(b.expectExitCode(exitSuccess, "list", "--recursive"))))
 }
 
-// verifyStoredTokens makes the cluster trust the stored authority, under which the token table is signed.
 func verifyStoredTokens(b *binary, stored string) {
 	expected, err := os.ReadFile(filepath.Join(stored, storedTokensFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return // format-1.zip has no such file.
 	}
 	require.NoError(b.t, err)
-	trustStoredAuthority(b)
 	require.JSONEq(b.t, string(expected), string(b.expectExitCode(exitSuccess, "token", "list", "--json")))
 }
 
@@ -215,9 +196,7 @@ func trustStoredAuthority(b *binary) {
 	require.NoError(b.t, err)
 	retired, err := os.ReadFile(authorityFile + identity.RetiredSuffix)
 	require.NoError(b.t, err)
-	if !bytes.Contains(current, retired) {
-		require.NoError(b.t, atomicfile.Replace(authorityFile, slices.Concat(current, retired)))
-	}
+	require.NoError(b.t, atomicfile.Replace(authorityFile, slices.Concat(current, retired)))
 }
 
 func verifyOfflineRecovery(b *binary, stored string, secrets []storedSecret) {
