@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/tests/cputest"
 )
 
@@ -24,6 +26,20 @@ var bubbleTests sync.Map
 func runCluster(t *testing.T, options clusterOptions, test func(*testing.T, *cluster)) {
 	t.Helper()
 	runInBubble(t, func(t *testing.T) { test(t, startCluster(t, options)) })
+}
+
+// runClusterForEachFormat runs test once for each item format. A compact item has an eighth of its secret, so
+// secretFactor times as many secrets as in [sharing.FormatShamir] give the nodes the same number of bytes.
+func runClusterForEachFormat(t *testing.T, options clusterOptions, test func(t *testing.T, c *cluster, secretFactor int)) {
+	t.Helper()
+	t.Parallel()
+	for format, secretFactor := range map[sharing.Format]int{sharing.FormatShamir: 1, sharing.FormatCompact: placement.ShareThreshold} {
+		formatOptions := options
+		formatOptions.itemFormat = format
+		t.Run(string(format), func(t *testing.T) {
+			runCluster(t, formatOptions, func(t *testing.T, c *cluster) { test(t, c, secretFactor) })
+		})
+	}
 }
 
 // runInBubble makes t parallel, and runs test under a virtual clock that starts at the real time.

@@ -69,7 +69,7 @@ type clusterOptions struct {
 	hasProxies           bool
 	repairDelay          time.Duration
 	repairBytesPerSecond int64
-	// itemFormat is [sharing.FormatShamir] in tests that need long items to fill a disk or a budget.
+	// itemFormat is that of the clients' puts; see [runClusterForEachFormat].
 	itemFormat sharing.Format
 	// capture, if set, puts every node behind a proxy and records what it receives.
 	capture *capture

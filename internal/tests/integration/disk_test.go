@@ -14,7 +14,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/storage/store/storetest"
 	"github.com/wayward-custody/sharevault/internal/testbed/history"
@@ -95,11 +94,11 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 }
 
 func TestFullDiskCostsTimeOnly(t *testing.T) {
-	runCluster(t, clusterOptions{itemFormat: sharing.FormatShamir}, func(t *testing.T, c *cluster) {
+	runClusterForEachFormat(t, clusterOptions{}, func(t *testing.T, c *cluster, secretFactor int) {
 		secrets := c.createSecrets("accounts", 30, smallSecretSize)
 		c.nodes[failedRack].disk.SetFull(true)
 		// These writes exceed the space that the store has preallocated.
-		large := generateSecrets("large", 30, client.MaxSecretSize)
+		large := generateSecrets("large", 30*secretFactor, client.MaxSecretSize)
 		c.writeSecrets(c.client, large)
 		isFullDiskReported := func(report *status.Report) bool { return report.Groups[0].Nodes[failedRack.Member].IsDiskFull }
 		c.waitForReport("the full disk is reported", isFullDiskReported)
@@ -151,9 +150,9 @@ func TestDiskUseIsBoundedUnderOverwrites(t *testing.T) {
 		// maxDiskBytes is less than half of the 14 MB that the average node receives.
 		maxDiskBytes = 6 << 20
 	)
-	runCluster(t, clusterOptions{itemFormat: sharing.FormatShamir}, func(_ *testing.T, c *cluster) {
+	runClusterForEachFormat(t, clusterOptions{}, func(_ *testing.T, c *cluster, secretFactor int) {
 		var secrets secretSet
-		for range roundCount {
+		for range roundCount * secretFactor {
 			secrets = generateSecrets("accounts", pathCount, client.MaxSecretSize)
 			c.writeSecrets(c.client, secrets)
 		}

@@ -286,8 +286,8 @@ func TestRepairBudgetHoldsAtSources(t *testing.T) {
 		// burstTime is the budget that the members may use ahead of time.
 		burstTime = 2 * time.Second
 	)
-	runCluster(t, clusterOptions{itemFormat: sharing.FormatShamir, hasProxies: true, repairBytesPerSecond: bytesPerSecond}, func(t *testing.T, c *cluster) {
-		secrets := c.createSecrets("accounts", 200, 16<<10)
+	runClusterForEachFormat(t, clusterOptions{hasProxies: true, repairBytesPerSecond: bytesPerSecond}, func(t *testing.T, c *cluster, secretFactor int) {
+		secrets := c.createSecrets("accounts", 200*secretFactor, 16<<10)
 		load := c.startLoad(c.client)
 
 		var mutex sync.Mutex

@@ -11,7 +11,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
@@ -130,7 +129,7 @@ func TestWholeClusterPowerLoss(t *testing.T) {
 
 // ScyllaDB issue 8970: tombstones expired before repair had reached every replica.
 func TestDeletedSecretStaysDeletedWithOldDisks(t *testing.T) {
-	runCluster(t, clusterOptions{itemFormat: sharing.FormatShamir}, func(t *testing.T, c *cluster) {
+	runClusterForEachFormat(t, clusterOptions{}, func(t *testing.T, c *cluster, secretFactor int) {
 		secrets := c.createSecrets("accounts", 20, smallSecretSize)
 		c.waitUntilSettled(secrets)
 		// One whole site and 3 nodes of each other site.
@@ -142,7 +141,7 @@ func TestDeletedSecretStaysDeletedWithOldDisks(t *testing.T) {
 		}
 		c.writeSecrets(c.client, secrets)
 		waitUntil(t, "compaction has removed the segments that held the secrets", func() error {
-			c.writeSecrets(c.client, generateSecrets("filler", 16, client.MaxSecretSize))
+			c.writeSecrets(c.client, generateSecrets("filler", 16*secretFactor, client.MaxSecretSize))
 			for path := range c.nodes[placement.NodeID{Group: 1, Member: 9}].disk.ReadFiles() {
 				if oldFiles[path] != nil {
 					return fmt.Errorf("file %s remains", path)
@@ -150,7 +149,7 @@ func TestDeletedSecretStaysDeletedWithOldDisks(t *testing.T) {
 			}
 			return nil
 		})
-		for path := range generateSecrets("filler", 16, 1) {
+		for path := range generateSecrets("filler", 16*secretFactor, 1) {
 			secrets[path] = nil
 		}
 		c.writeSecrets(c.client, secrets)
