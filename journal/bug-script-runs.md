@@ -13,7 +13,7 @@ One of the 9 variants found a regression: `slow-site-takes-handoff-of-dead-site 
 
 ## Adapted copies
 
-They are in `_scripts/adapted/`. The last five are new, and only their author has checked them.
+They are in `_scripts/adapted/`. The last five are new, and had [a second reader](bugs/k78-restored-tests.md#adapted-scripts) later.
 
 |Script|Why the original fails|The copy|
 |-|-|-|
@@ -58,4 +58,4 @@ The cause of the 3 refusals is not established. The script discards the errors o
 |`worker-discards-return-spares`|Its set-up fails, [as before](bugs/worker-discards-return-spares.md). Its copy and `DEAD=1` passed|
 |`lost-put-over-deleted-secret-blocks-listing`, `lost-refresh-blocks-readable-secret`|Showed their bugs, which were open|
 |`k22-full-cluster-refuses-deletes`|Compact items no longer filled the disks. With 8 times the limit on puts, it passed on the later commit|
-|`bad-sector-is-repaired`|Exited with 1 in 2 of 2 runs. It reads a counter that the node's last restart resets. In the traced run, the node rebuilt all its items, deleted the failing segment, and was healthy. It is not adapted|
+|`bad-sector-is-repaired`|Exited with 1 in 2 of 2 runs. It reads a counter that the node's last restart resets. In the traced run, the node rebuilt all its items, deleted the failing segment, and was healthy. It was [adapted later](bugs/k78-restored-tests.md#adapted-scripts)|

@@ -1,6 +1,6 @@
 # Tests that were loosened after a failure, or accepted too much
 
-**Found** by a model, reading the history and the checkers. The verdicts are by a model that wrote none of the loosening changes.
+**Found** by a model, reading the history and the checkers. The verdicts are by a model that wrote none of the loosening changes. [A later list](k78-restored-tests.md) revisits the closed loop, `verifyNoViolation` and `repeatCommand`.
 
 |Change|Verdict|
 |-|-|
