@@ -98,6 +98,10 @@ func newImportCommand() *cobra.Command {
 
 // parsePaths normalizes --prefix, --into and --select.
 func (f *importFlags) parsePaths() (err error) {
+	// "$UNSET/" must not widen an import, or its deletions, to the whole cluster.
+	if f.targetDirectory == "/" || f.prefix == "/" {
+		return errors.New(`--into or --prefix is "/", which names no directory; omit it to keep the paths of the source`)
+	}
 	if f.prefix, err = client.ParsePrefix(f.prefix); err != nil {
 		return fmt.Errorf("--prefix: %w", err)
 	}
