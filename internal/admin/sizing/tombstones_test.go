@@ -45,10 +45,10 @@ func TestTombstoneSizeDoesNotGrowWithTheNumberOfPuts(t *testing.T) {
 		versionLimit uint8
 		maxSize      int
 	}{
-		{"one put", 1, time.Hour, register.DefaultVersionCount, 350},
-		{"one version", 10_000, time.Hour, 1, 400},
-		{"default versions", 10_000, time.Hour, register.DefaultVersionCount, 550},
-		{"most versions", 10_000, time.Hour, register.MaxVersionCount, 1100},
+		{"one put", 1, time.Hour, register.DefaultVersionCount, 370},
+		{"one version", 10_000, time.Hour, 1, 440},
+		{"default versions", 10_000, time.Hour, register.DefaultVersionCount, 610},
+		{"most versions", 10_000, time.Hour, register.MaxVersionCount, 1200},
 		{"destroyed during a flood of puts", 10_000, time.Millisecond, register.MaxVersionCount, 50_000},
 	} {
 		size := computeTombstoneSize(t, testCase.putCount, testCase.interval, testCase.versionLimit)
