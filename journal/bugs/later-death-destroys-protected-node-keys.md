@@ -10,6 +10,8 @@
 
 A retired disk holds a write that its group has forgotten only if the group has returned to snapshots from before the retirement. The members then notice the successor again, long after the creation of its disk, and that is recorded as a rollback. It stays unnoticed if the successor is wiped in the same event.
 
+A second model tester broke the first version twice. A wipe of all disks before the first survey looked like the cluster's birth; such disks now count if they are younger than the renaming of the key's file. A rollback within 10 minutes of the replacement was within the allowance; after one survey, a rise of 2 s now suffices.
+
 |Option|Result|
 |-|-|
 |A history on the nodes|Rejected. At 30 deaths a day, half of a group's observers are replaced within two weeks|

@@ -23,6 +23,8 @@ const (
 	// maxObservationDelay bounds the time from the creation of a disk until its running group dates the
 	// retirement of its predecessor. It includes the differences between their clocks.
 	maxObservationDelay = register.Timestamp(10 * time.Minute / time.Microsecond)
+	// maxObserverSpread bounds the difference between the times that two members give one retirement.
+	maxObserverSpread = register.Timestamp(2 * time.Second / time.Microsecond)
 
 	lossHistoryFile          = "disk-losses.json"
 	lossHistoryFormatVersion = 1
@@ -49,6 +51,7 @@ type groupLosses struct {
 type surveyedDisk struct {
 	Incarnation placement.Incarnation `json:"incarnation"`
 	CreatedAt   register.Timestamp    `json:"created_at"`
+	RetiredAt   register.Timestamp    `json:"retired_at"`
 	// ServedAt is the time of the last survey in which the member was not dead.
 	ServedAt register.Timestamp `json:"served_at"`
 }
@@ -60,6 +63,8 @@ type diskLoss struct {
 	Incarnation placement.Incarnation `json:"incarnation,omitempty"`
 	Earliest    register.Timestamp    `json:"earliest"`
 	Latest      register.Timestamp    `json:"latest"`
+	// MayBeFirstDisk marks the creation of a disk that had no known predecessor.
+	MayBeFirstDisk bool `json:"may_be_first_disk,omitempty"`
 }
 
 // updateLossHistory adds table to the history in the cluster directory, and returns the result.
@@ -105,23 +110,33 @@ func (g *groupLosses) addState(member placement.MemberIndex, state *retirement.M
 	}
 	firstIncarnation := max(disk.Incarnation, 1)
 	if datedIncarnation > firstIncarnation {
-		g.Losses = append(g.Losses, diskLoss{member, datedIncarnation - 1, min(disk.ServedAt, state.RetiredAt), state.RetiredAt})
+		g.Losses = append(g.Losses, diskLoss{
+			Member: member, Incarnation: datedIncarnation - 1, Earliest: min(disk.ServedAt, state.RetiredAt), Latest: state.RetiredAt,
+		})
 	}
 	disk.Incarnation = max(disk.Incarnation, state.Incarnation)
 	if state.IsDead {
 		return
 	}
-	if state.Incarnation > firstIncarnation {
-		g.Losses = append(g.Losses, diskLoss{member, datedIncarnation, state.RetiredAt, state.RetiredAt})
-	} else if disk.CreatedAt != 0 && state.DiskCreatedAt != 0 && disk.CreatedAt != state.DiskCreatedAt {
-		g.Losses = append(g.Losses, diskLoss{member, 0, state.RetiredAt, state.RetiredAt})
+	latest, allowance := diskLoss{Member: member, Earliest: state.RetiredAt, Latest: state.RetiredAt}, maxObservationDelay
+	switch {
+	case state.Incarnation > firstIncarnation:
+		latest.Incarnation = datedIncarnation
+		g.Losses = append(g.Losses, latest)
+	case state.DiskCreatedAt == 0:
+		return
+	case disk.CreatedAt != state.DiskCreatedAt:
+		latest.MayBeFirstDisk = disk.CreatedAt == 0
+		g.Losses = append(g.Losses, latest)
+	default:
+		allowance = max(disk.RetiredAt, disk.CreatedAt) - disk.CreatedAt + maxObserverSpread
 	}
 	// A retired disk can hold a write that its group has forgotten only if the group has returned to snapshots
 	// from before the retirement. Its members then notice the successor again, and date the retirement anew.
-	if state.DiskCreatedAt != 0 && state.RetiredAt > state.DiskCreatedAt+maxObservationDelay {
+	if state.DiskCreatedAt != 0 && state.RetiredAt > state.DiskCreatedAt+allowance {
 		g.RolledBackAt = max(g.RolledBackAt, state.RetiredAt)
 	}
-	disk.CreatedAt, disk.ServedAt = state.DiskCreatedAt, now
+	disk.CreatedAt, disk.RetiredAt, disk.ServedAt = state.DiskCreatedAt, state.RetiredAt, now
 }
 
 // getEarliestEnd returns the earliest time at which incarnation of member can have ended, or zero.
@@ -144,7 +159,7 @@ func (g *groupLosses) hasMassRetirementSince(instant register.Timestamp) bool {
 		}
 		var members placement.MemberSet
 		for _, loss := range g.Losses {
-			if loss.Earliest <= end && loss.Latest >= start {
+			if loss.Earliest <= end && loss.Latest >= start && (!loss.MayBeFirstDisk || loss.Earliest > instant) {
 				members = members.Add(loss.Member)
 			}
 		}

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"syscall"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
@@ -131,7 +133,8 @@ func (k keyCheck) findObstacle(entry fs.DirEntry) (node placement.NodeID, reason
 		match[2] == "bundle" && int64(state.DiskCreatedAt) > info.ModTime().UnixMicro()
 	retiredAt := min(register.Timestamp(info.ModTime().UnixMicro()), state.RetiredAt)
 	if match[2] == "incarnation" {
-		retiredAt = losses.getEarliestEnd(node.Member, placement.Incarnation(number))
+		// A group that has lost all its disks dates the retirement too late, but the file was renamed at that time.
+		retiredAt = min(losses.getEarliestEnd(node.Member, placement.Incarnation(number)), getChangeTime(info))
 	}
 	switch {
 	case k.Map.IsRemoved(node.Group) && !k.AcceptsDataLoss:
@@ -149,6 +152,13 @@ func (k keyCheck) findObstacle(entry fs.DirEntry) (node placement.NodeID, reason
 		return node, fmt.Sprintf("group %d may have returned to snapshots since, %s", node.Group, lostRecordsAdvice)
 	}
 	return node, ""
+}
+
+func getChangeTime(info fs.FileInfo) register.Timestamp {
+	if status, hasStatus := info.Sys().(*syscall.Stat_t); hasStatus {
+		return register.Timestamp(time.Unix(status.Ctim.Unix()).UnixMicro())
+	}
+	return 0
 }
 
 // destroyFile succeeds if another process has removed file. A copy-on-write file system or an SSD may

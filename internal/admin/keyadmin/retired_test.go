@@ -154,6 +154,20 @@ func TestDestroyRetiredKeys(t *testing.T) {
 			c.surveyMembers()
 			c.replaceOthers(1, 3*day, 0)
 		}, "5 or more members"},
+		{"wiped disks before the first survey", func(c *retiredKeyCase) {
+			c.replaceMember(0, 2, -day)
+			c.replaceOthers(1, -day+time.Second, 0)
+		}, "5 or more members"},
+		{"first disks just before the retirement", func(c *retiredKeyCase) { c.replaceOthers(1, 8*day+time.Minute, 0) }, ""},
+		{"rollback a minute after a surveyed replacement", func(c *retiredKeyCase) {
+			c.surveyMembers()
+			c.members[0].RetiredAt = getTimeBefore(8*day - time.Minute)
+		}, "snapshots"},
+		{"replaced observers date the retirement by the new disk", func(c *retiredKeyCase) {
+			c.members[0].RetiredAt = getTimeBefore(9 * day)
+			c.surveyMembers()
+			c.members[0].RetiredAt = c.members[0].DiskCreatedAt
+		}, ""},
 		{"replacements on different days", func(c *retiredKeyCase) {
 			c.replaceOthers(2, 30*day, day)
 			c.surveyMembers()

@@ -180,7 +180,7 @@ func TestSegmentOfAnotherClusterStaysWithItsSender(t *testing.T) {
 	authorityFile := filepath.Join(t.TempDir(), "ca.pem")
 	require.NoError(t, f.authority.Save(authorityFile, filepath.Join(t.TempDir(), "key")))
 	require.NoError(t, former.authority.Save(authorityFile+identity.RetiredSuffix, filepath.Join(t.TempDir(), "key")))
-	f.collectors[0].server.authorityFile = authorityFile
+	f.collectors[0].authorityFile = authorityFile
 
 	require.NoError(t, f.flushDirectory(testClient, directory))
 	require.Len(t, f.listSegments(f.collectors[0].directory), 3, "two of the present authority, with that of the flush, and one of the retired")
