@@ -142,6 +142,7 @@ func (c *Client) newActionCommand(action Action, versions []uint64) (register.Co
 func newDeletedError(value *register.Value, metadata Metadata) error {
 	deleted := &DeletedError{
 		Metadata: metadata, DeletedAt: convertTimestamp(value.DeletedAt), Kind: DeletionKind(value.Deletion),
+		TimeError: time.Duration(value.TimeError) * time.Microsecond,
 	}
 	if value.IsSoftDeleted() {
 		deleted.RetainedUntil = convertTimestamp(value.RetainedUntil)

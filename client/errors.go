@@ -64,6 +64,8 @@ type DeletedError struct {
 	Metadata
 	DeletedAt time.Time
 	Kind      DeletionKind
+	// TimeError is [VersionInfo.TimeError].
+	TimeError time.Duration
 	// RetainedUntil is zero unless Kind is [DeletionSoft].
 	RetainedUntil time.Time
 }

@@ -18,6 +18,9 @@ type VersionInfo struct {
 	PutAt time.Time
 	// WriterTime is the writer's clock at the put. It differs from CreatedAt if an import has kept that.
 	WriterTime time.Time
+	// TimeError bounds the error of PutAt and DeletedAt if the two sites of a failover disagreed on one of them.
+	// It is otherwise 0.
+	TimeError time.Duration
 	// ReplacedAt is the time of the next put, by the clocks of the nodes. It is zero for the latest.
 	ReplacedAt time.Time
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
@@ -104,7 +107,7 @@ func newVersionInfo(value *register.Value) VersionInfo {
 	info := VersionInfo{
 		Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt), PutID: value.GetPayloadWriteID(),
 		PutAt: convertOptionalTimestamp(value.PutAt), WriterTime: convertTimestamp(value.GetWriterTime()),
-		IsLost: value.IsLost,
+		TimeError: time.Duration(value.TimeError) * time.Microsecond, IsLost: value.IsLost,
 	}
 	if !value.IsReadable() {
 		info.DeletedAt, info.Deletion = convertTimestamp(value.DeletedAt), DeletionKind(value.Deletion)

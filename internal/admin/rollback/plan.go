@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -116,7 +117,7 @@ func findSource(path string, history *client.History, targetTime time.Time) (*cl
 		return &versions[index], nil
 	}
 	index = slices.IndexFunc(versions, func(v client.VersionInfo) bool { return isPutBy(&v, targetTime) })
-	if err := checkClocks(versions, index, targetTime); err != nil {
+	if err := cmp.Or(checkTimeErrors(versions, index, targetTime), checkClocks(versions, index, targetTime)); err != nil {
 		return nil, err
 	}
 	wasAbsent := !history.AbsentSince.After(targetTime) && history.AbsentUntil.After(targetTime)
@@ -138,6 +139,26 @@ func findSource(path string, history *client.History, targetTime time.Time) (*cl
 		return nil, nil
 	}
 	return source, nil
+}
+
+// checkTimeErrors returns an error if a put or a deletion that has selected the version at index, or none if that
+// is -1, may lie on the other side of targetTime.
+func checkTimeErrors(versions []client.VersionInfo, index int, targetTime time.Time) error {
+	if index >= 0 {
+		versions = versions[:index+1]
+	}
+	for versionIndex, version := range versions {
+		recordedTime := version.PutAt
+		if versionIndex == index && !version.IsReadable() && version.DeletedAt.Sub(targetTime).Abs() < version.TimeError {
+			recordedTime = version.DeletedAt
+		}
+		if recordedTime.Sub(targetTime).Abs() < version.TimeError {
+			return fmt.Errorf("%w: version %d was put or deleted within %v of %s, in a failover whose sites disagreed on the time; "+
+				"choose a time outside that interval, or restore a version by its number",
+				ErrNotRestorable, version.Version, version.TimeError.Round(time.Millisecond), recordedTime.Format(time.RFC3339Nano))
+		}
+	}
+	return nil
 }
 
 // checkClocks returns an error if two clocks disagree that the version at index, or none if that is -1, was the

@@ -120,3 +120,25 @@ func TestPlanNeverRestoresALostPut(t *testing.T) {
 		require.Equal(t, Step{Outcome: OutcomeRestored, LatestVersion: 2, SourceVersion: 1}, step)
 	}
 }
+
+func TestPlanFailsOnlyWithinTheTimeErrorOfAFailover(t *testing.T) {
+	const timeError = 30 * time.Second
+	targetTime := time.Unix(100_000, 0)
+	original := client.VersionInfo{Version: 1, PutAt: targetTime.Add(-time.Hour)}
+	// An outcome is empty for [ErrNotRestorable].
+	for offset, expected := range map[time.Duration]bulk.Outcome{
+		-time.Minute: OutcomeUnchanged, -29 * time.Second: "", 29 * time.Second: "", time.Minute: OutcomeRestored,
+	} {
+		changedAt, deleted := targetTime.Add(offset), original
+		deleted.DeletedAt, deleted.Deletion, deleted.TimeError = changedAt, client.DeletionSoft, timeError
+		for _, versions := range [][]client.VersionInfo{{{Version: 2, PutAt: changedAt, TimeError: timeError}, original}, {deleted}} {
+			step, err := planStep("", &client.History{Versions: versions}, &Options{TargetTime: targetTime})
+			if expected == "" {
+				require.ErrorIs(t, err, ErrNotRestorable, offset)
+				continue
+			}
+			require.NoError(t, err, offset)
+			require.Equal(t, expected, step.Outcome, offset)
+		}
+	}
+}

@@ -151,7 +151,7 @@ func (r *runner) planPath(ctx context.Context, path string) (Step, error) {
 	}
 	if purged, isPurged := errors.AsType[*client.DeletedError](err); isPurged {
 		history.Versions = []client.VersionInfo{{
-			Version: purged.Version, CreatedAt: purged.CreatedAt, PutAt: purged.PutAt,
+			Version: purged.Version, CreatedAt: purged.CreatedAt, PutAt: purged.PutAt, TimeError: purged.TimeError,
 			DeletedAt: purged.DeletedAt, Deletion: purged.Kind,
 		}}
 	} else if err != nil && !errors.Is(err, client.ErrNotFound) {

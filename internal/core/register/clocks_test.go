@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 )
 
 func TestClockOfOneSiteShortensNoRetention(t *testing.T) {
@@ -34,6 +36,32 @@ func TestClockOfOneSiteShortensNoRetention(t *testing.T) {
 						[...]Timestamp{state.PutAt, state.DeletedAt, state.Retained[0].ReplacedAt}, "%v at %d", sizes, siteTime)
 				}
 			}
+		}
+	}
+}
+
+func TestVersionRecordsTheDisagreementOfAPair(t *testing.T) {
+	const now = 1000 * testSecond
+	for name, testCase := range map[string]struct {
+		rightClockCount     int
+		siteTime, timeError Timestamp
+	}{
+		"slow site":    {10, now - 30*testSecond, 30 * testSecond},
+		"fast site":    {7, now + 30*testSecond, 30 * testSecond},
+		"right clocks": {10, now + maxPairDisagreement, 0},
+		"three groups": {14, now - 30*testSecond, 0},
+	} {
+		clocks := voterClocks(slices.Concat(
+			slices.Repeat([]Timestamp{now}, testCase.rightClockCount), slices.Repeat([]Timestamp{testCase.siteTime}, 10)))
+		slices.Sort(clocks)
+		for _, command := range []Command{{Kind: CommandPut}, {Kind: CommandDelete, Deletion: DeletionSoft}} {
+			command.WriteID, command.Birth, command.IssuedAt = makeWriteID(1), testCase.siteTime, testCase.siteTime
+			clocks.setCommandTimes(&command)
+			state := State{Value: Value{Version: 1}}
+			require.Equal(t, StatusApplied, state.Apply(&command).Status, name)
+			var decoded Value
+			require.NoError(t, codec.Decode(codec.Encode(&state.Value), &decoded), name)
+			require.Equal(t, testCase.timeError, decoded.TimeError, name)
 		}
 	}
 }

@@ -97,6 +97,8 @@ type Command struct {
 	Change   SettingsChange
 	// voterTime, unless 0, is the time of the voters' clocks in the ballot that applies the command.
 	voterTime Timestamp
+	// timeError is the [Value.TimeError] of voterTime.
+	timeError Timestamp
 	// retentionStart is at least voterTime. See [voterClocks.setCommandTimes].
 	retentionStart Timestamp
 	// firstBatchVersion, unless 0, is the lowest version that the ballot which applies the command can create.

@@ -76,6 +76,7 @@ func (v *Value) markDeleted(command *Command) {
 	switch {
 	case v.IsReadable():
 		v.DeletedAt, v.Deletion = cmp.Or(command.voterTime, command.IssuedAt, 1), command.Deletion
+		v.TimeError = max(v.TimeError, command.timeError)
 		if v.Deletion == DeletionSoft {
 			v.RetainedUntil = command.RetainedUntil
 		}
@@ -149,6 +150,9 @@ const minClockCount = placement.GroupSize + 1
 // clock is behind. It exceeds two groups.
 const overridingClockCount = 2*placement.GroupSize + 1
 
+// maxPairDisagreement, in microseconds, is the difference that right clocks of a pair can show in one ballot.
+const maxPairDisagreement Timestamp = 2_000_000
+
 // voterClocks holds the wall clocks in the promises of one ballot, in ascending order.
 type voterClocks []Timestamp
 
@@ -169,13 +173,17 @@ func (p *Proposer) listVoterClocks() voterClocks {
 // clocks. With three groups, one group moves neither time in any direction.
 //
 // The two groups of a pair cannot outvote each other. The command's own clock then decides between theirs, but a
-// retention starts at the later one, because that clock may share the error of its site.
+// retention starts at the later one, because that clock may share the error of its site. For the same reason, the
+// command records their difference as the error of its time.
 func (c voterClocks) setCommandTimes(command *Command) {
 	if len(c) >= minClockCount {
 		// Each of these bounds holds for minClockCount clocks, and so for some right one.
 		earliest, latest := c[len(c)-minClockCount], c[minClockCount-1]
 		command.voterTime = max(earliest, min(command.IssuedAt, latest))
 		command.retentionStart = max(earliest, latest)
+		if latest > earliest+maxPairDisagreement {
+			command.timeError = latest - earliest
+		}
 	}
 	if command.Retention != 0 {
 		command.RetainedUntil = command.getRetentionStart() + command.Retention

@@ -5,7 +5,7 @@ import "github.com/wayward-custody/sharevault/internal/core/codec"
 // extensionFlags tells which of the fields that record format 9 adds to a [Value] are encoded. A value without any
 // has the encoding of format 8, which keeps its signature valid. No decoding may therefore fill in such a field.
 type extensionFlags struct {
-	hasPutTime, hasSplitTime, hasRevision, hasChangeID, hasRollback, isLost bool
+	hasPutTime, hasSplitTime, hasRevision, hasChangeID, hasRollback, isLost, hasTimeError bool
 }
 
 func (v *Value) getExtensionFlags() extensionFlags {
@@ -14,13 +14,14 @@ func (v *Value) getExtensionFlags() extensionFlags {
 		hasPutTime: v.PutAt != 0, hasSplitTime: v.SplitAt != 0, hasRevision: hasRevision,
 		// After a put, the write ID implies the change ID.
 		hasChangeID: hasRevision && v.Revision.ChangeID != getTag(v.GetPayloadWriteID()),
-		hasRollback: v.Rollback != Rollback{}, isLost: v.IsLost,
+		hasRollback: v.Rollback != Rollback{}, isLost: v.IsLost, hasTimeError: v.TimeError != 0,
 	}
 }
 
 // codeExtension must follow the write IDs of v. flags is the result of getExtensionFlags before a decoding.
 func (v *Value) codeExtension(c *codec.Codec, flags extensionFlags) {
-	c.Flags(&flags.hasPutTime, &flags.hasSplitTime, &flags.hasRevision, &flags.hasChangeID, &flags.hasRollback, &v.IsLost)
+	c.Flags(&flags.hasPutTime, &flags.hasSplitTime, &flags.hasRevision, &flags.hasChangeID, &flags.hasRollback, &v.IsLost,
+		&flags.hasTimeError)
 	flags.isLost = v.IsLost
 	if flags.hasPutTime {
 		codec.Uint(c, &v.PutAt)
@@ -39,6 +40,9 @@ func (v *Value) codeExtension(c *codec.Codec, flags extensionFlags) {
 	}
 	if flags.hasRollback {
 		v.Rollback.Code(c)
+	}
+	if flags.hasTimeError {
+		codec.Uint(c, &v.TimeError)
 	}
 	// Each value has one encoding, because signatures cover it.
 	c.Require(flags != extensionFlags{} && flags == v.getExtensionFlags())

@@ -205,8 +205,8 @@ func (s *State) applyPut(command *Command) {
 	previous.PutAt, s.LatestSince = s.GetLastPutTime(), 0
 	s.Value = Value{
 		Version: max(s.Version+1, command.ImportedVersion), WriteID: command.WriteID,
-		CreatedAt: cmp.Or(command.ImportedAt, command.IssuedAt), PutAt: now, Locations: command.Locations,
-		CheckedVersion: s.CheckedVersion, CustomMetadata: s.CustomMetadata,
+		CreatedAt: cmp.Or(command.ImportedAt, command.IssuedAt), PutAt: now, TimeError: command.timeError,
+		Locations: command.Locations, CheckedVersion: s.CheckedVersion, CustomMetadata: s.CustomMetadata,
 	}
 	if command.ImportedAt != 0 {
 		s.SplitAt = command.IssuedAt

@@ -54,6 +54,9 @@ type Value struct {
 	PutAt Timestamp
 	// SplitAt is the writer's clock at the put if an import has supplied CreatedAt, and otherwise 0.
 	SplitAt Timestamp
+	// TimeError bounds the error of PutAt and DeletedAt if the two sites of a failover disagreed on one of them.
+	// It is otherwise 0.
+	TimeError Timestamp
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
 	DeletedAt Timestamp
 	Deletion  Deletion
