@@ -10,4 +10,4 @@
 
 **Test.** `register.TestImportedTimeDecidesNothing` and `TestVotersBoundTheSplitTime`.
 
-**Cost.** 8 bytes for each imported version. One that the previous release has imported keeps the wrong time until its first refresh: its record is signed, and has no other.
+**Cost.** 8 bytes for each imported version. One that the previous release has imported needs [a refresh](upgrade-keeps-future-split-time.md): its record is signed, and has no other time.

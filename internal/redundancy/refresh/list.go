@@ -179,8 +179,20 @@ func (h *Holder) HandleList(request *ListRequest, isVisible func(path string) bo
 	return reply, nil
 }
 
+// maxDealTimeLead is how far the deal time of a put with a right clock can be ahead of the local clock.
+const maxDealTimeLead = time.Minute
+
 // GetDealTime returns the time of the put or refresh that created the items of value.
-func GetDealTime(value *register.Value) register.Timestamp { return value.GetSplitTime() }
+//
+// A put of a record format below 9 has only the time that its writer or an import has supplied. If that is in the
+// future, the age of its items is unknown, and the result is the earliest time.
+func GetDealTime(value *register.Value) register.Timestamp {
+	splitTime := value.GetSplitTime()
+	if value.PutAt == 0 && value.RefreshedAt == 0 && splitTime > register.Timestamp(time.Now().Add(maxDealTimeLead).UnixMicro()) {
+		return 1
+	}
+	return splitTime
+}
 
 // findReasons covers all four stripes, because the group of another stripe may lack the record.
 func (h *Holder) findReasons(request *ListRequest, key placement.KeyID, value *register.Value) (reasons Reasons) {
