@@ -9,7 +9,7 @@
 |K78|No required suspension with moves|**Replaced**; see [below](#suspensions-during-moves)|
 |K78|Health instead of the disks, in two failover tests|**Restored.** Each passed 7 of 7 runs|
 |K79|e5c54719: 4 seeds instead of 6 for contended paths|**Restored**, also for the test that this commit added|
-|K80|29e7e5e6: the promise check waits 30 s before its final reads|**Half right, and completed.** Disks and backups can only be compared with a read after indeterminate writes have settled. But the wait also hid a path that is unreadable until a worker heals it. Every path is now read at once after the load too, under the same check. Three doctored records show that it can fail|
+|K80|29e7e5e6: the promise check waits 30 s before its final reads|**Half right, and completed.** Disks and backups can only be compared with a read after indeterminate writes have settled. But the wait also hid a path that is unreadable until a worker heals it. Every path is now read at once after the load too, under the same check. Three doctored records show that it can fail. One run of `unattended` at 100 operations a second, on 3 cores, passed 17 of 17 and read 7,567 paths twice|
 |K81|7fe9ae12: seven tests accept a refusal after a lost put|**Replaced by the fix** in 9d997220; read, not repeated. The former tests were wrong to require the previous value from a plain read: `register.TestLostPutOfTwoGroupsIsIndistinguishableFromOneThatWasRead`. The new ones require that the ballot commits, that deletes and expiry apply, and that the predecessor stays readable by its version, also after a series of lost puts|
 |K82|08451254, 7d98643b: wider bounds of the throttle|**The former test was wrong; unchanged.** It took one sample of an oscillation, whose range of 160 to 232, 23 to 64 and 5 to 8 items [exceeds each former bound](../upgrade-check.md#second-reading-of-changed-tests). No promise names those bounds. Half of 200 samples must meet them, and all the wider ones|
 |K82|87e69284: a seed search continues for 5 times its seeds|**Accepted.** It runs every former seed with every checker, and still fails without the event. Only the required frequency of the event is lower, which any change of timing draws anew|
