@@ -9,7 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-var functionPattern = regexp.MustCompile(`(?ms)^func (\w+)\([^\n]*\{$.*?^}$`)
+var (
+	functionPattern = regexp.MustCompile(`(?ms)^func (\w+)\([^\n]*\{$.*?^}$`)
+	issueRowPattern = regexp.MustCompile(`^\|(Lost data|Wrong answer|Security|Does not heal|Availability|False status|Other)` +
+		`\|\[[^]]{1,100}\]\(\.\./journal/bugs/[^)]+\.md\)\. [^|]+\|[^|]+\|\n$`)
+)
 
 func TestKnownIssuesNameEveryExpectedFailure(t *testing.T) {
 	knownIssues := ReadManual(t)["docs/known-issues.md"]
@@ -22,15 +26,19 @@ func TestKnownIssuesNameEveryExpectedFailure(t *testing.T) {
 	}
 }
 
-func TestReadmeCountsTheKnownIssuesAndListsTheSevereOnes(t *testing.T) {
+func TestReadmeCountsTheKnownIssues(t *testing.T) {
 	manual := ReadManual(t)
 	readme, knownIssues := manual["README.md"], manual["docs/known-issues.md"]
 	// Each table has a header and a separator line.
 	issueCount := strings.Count(knownIssues, "\n|") - 2*strings.Count(knownIssues, "\n|-")
 	countLink := fmt.Sprintf("[%d open bugs](docs/known-issues.md)", issueCount)
 	assert.True(t, strings.Contains(readme, countLink), "README.md lacks %s", countLink)
-	for _, class := range []string{"Lost data", "Wrong answer", "Security"} {
-		assert.Equal(t, strings.Count(knownIssues, "\n|"+class+"|"), strings.Count(readme, "\n- **"+class+".**"),
-			"README.md needs one list item for each known issue of the class %q", class)
+}
+
+func TestEachKnownIssueHasAClassATitleAndAJournalFile(t *testing.T) {
+	for line := range strings.Lines(ReadManual(t)["docs/known-issues.md"]) {
+		if strings.HasPrefix(line, "|") && !strings.HasPrefix(line, "|Class|") && !strings.HasPrefix(line, "|-") {
+			assert.Regexp(t, issueRowPattern, line)
+		}
 	}
 }

@@ -1,0 +1,9 @@
+# A future-dated mount setting of an earlier release overrides later ones (open)
+
+**Found by** a model, by reading the code.
+
+**Symptom.** It stays in force until its time has passed.
+
+**Cause.** Its version is its writer's clock. [The fix](fast-site-clock-overrides-mount-change.md) dates only new entries.
+
+**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.

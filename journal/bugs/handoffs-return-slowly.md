@@ -1,0 +1,9 @@
+# Handoffs return more slowly than an outage creates them (open)
+
+**Found by** a model, in a measurement.
+
+**Symptom.** They return at about 330 a second, or 17 for each busy gateway, while an outage creates 1,333. At full size, 3.3 million of 3.4 million were left at the end of the run. In 3 of 21 runs of one test, a stripe had not returned after 2 minutes, for an unknown cause.
+
+**Cause.** Each return needs a gateway's ballot. See [the design](../handoff-returns.md), and [the failed runs](k23-site-outage-stops-renewal.md).
+
+**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
