@@ -6,8 +6,8 @@
 
 **Fix.** It closes 1 s after its last need. The 10 s apply only to sites that are suspended again within a minute.
 
-**Remains.** Until east has merged, only west may have a pair's writes, so no protocol can answer for those key ranges. The other key ranges also get no failover then; closing each range by itself would need a state for each. Gateways that lack different regions still alternate. Letting the first keep its suspension was rejected by reading: the second would then refuse its writes all the time.
+**Remains.** Until east has merged, only west may have a pair's writes, so no protocol can answer for those key ranges. The other key ranges also get no failover then; closing each range by itself would need a state for each. A model tester's campaign met this twice within the 10 s of a flapping region: 34 of 827 and 71 of 997 reads were refused, and no answer was wrong. Gateways that lack different regions still alternate. Letting the first keep its suspension was rejected by reading: the second would then refuse its writes all the time.
 
-**Tests.** `integration.TestRegionFailsOverSoonAfterTheReturnOfAnother`, `failover.TestOnlyAFlappingRegionStaysSuspendedForLong`.
+**Tests.** `integration.TestRegionFailsOverSoonAfterTheReturnOfAnother`, `failover.TestOnlyAFlappingRegionStaysSuspendedForLong`. `integration.TestRegionThatFailsBeforeASuspensionHasClosedStopsReads` is expected to fail.
 
 **Cost.** A flapping region, or one gateway without routes to it, causes two failovers instead of one.

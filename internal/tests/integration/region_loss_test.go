@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // lostRegion is the last region of a [failoverCluster].
@@ -112,6 +114,22 @@ func TestRegionIsLostDuringItsFailoverAndAnotherIsAdded(t *testing.T) {
 	})
 }
 
+// waitForRemovedNodesToFetchMap polls the sites 4 and 5, and offers them no map.
+func (c *failoverCluster) waitForRemovedNodesToFetchMap() {
+	c.t.Helper()
+	pool := c.openPeerPool(getTestPeer(identity.RoleOperator))
+	waitUntil(c.t, "the removed nodes have the map", func() error {
+		for _, node := range listSitesNodes(4, 5) {
+			var reply suspension.Status
+			err := rpc.CallNode(c.t.Context(), pool, node, transport.PriorityClient, new(suspension.Request), &reply)
+			if err != nil || reply.MapVersion != c.clusterMap.Version {
+				return errors.Join(err, fmt.Errorf("node %v has version %d", node, reply.MapVersion))
+			}
+		}
+		return nil
+	})
+}
+
 // Under the goal site, the two sites have 8 shares and a read quorum of the versions before their removal.
 func TestSitesThatWereDeclaredLostFetchTheMapAndAnswerNoRead(t *testing.T) {
 	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
@@ -123,17 +141,7 @@ func TestSitesThatWereDeclaredLostFetchTheMapAndAnswerNoRead(t *testing.T) {
 			next.Groups[4].State, next.Groups[5].State = placement.GroupRemoved, placement.GroupRemoved
 		})
 		c.setPartitions()
-		pool := c.openPeerPool(getTestPeer(identity.RoleOperator))
-		waitUntil(t, "the removed nodes have the map", func() error {
-			for _, node := range listSitesNodes(4, 5) {
-				var reply suspension.Status
-				err := rpc.CallNode(t.Context(), pool, node, transport.PriorityClient, new(suspension.Request), &reply)
-				if err != nil || reply.MapVersion != c.clusterMap.Version {
-					return errors.Join(err, fmt.Errorf("node %v has version %d", node, reply.MapVersion))
-				}
-			}
-			return nil
-		})
+		c.waitForRemovedNodesToFetchMap()
 		c.isolateSites(4, 5)
 		operator.runUntil(rebalance.Change{}, nil)
 		latest := secrets.generateNextVersions()
@@ -147,6 +155,26 @@ func TestSitesThatWereDeclaredLostFetchTheMapAndAnswerNoRead(t *testing.T) {
 			return nil
 		})
 		c.setPartitions()
+		c.verifySecrets(c.openSiteClient(4), latest)
+	})
+}
+
+func TestSitesThatWereDeclaredLostAnswerOldVersionsWhileCutOff(t *testing.T) {
+	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
+		secrets := c.selectPairSecrets(c.createSecrets("lost", 12, smallSecretSize), 4, 5)
+		operator, path := c.newMapOperator(), secrets.listPaths()[0]
+		operator.settings.SourceAddress = c.block.GetSiteClientAddress(0).String()
+		operator.settings.PartitionFile = c.getFile(partitionFileName)
+		c.isolateSites(4, 5)
+		c.verifyRebuild(operator.runUntil(lostRegion, nil))
+		latest := secrets.generateNextVersions()
+		c.writeSecrets(c.client, latest)
+		secret, err := c.regionClients[2].Get(t.Context(), path)
+		knownbugtest.ExpectSymptom(t, "k12-lost-sites-answer-reads", err == nil && bytes.Equal(secret.Value, secrets[path]),
+			"the read returned version %d and the error %v", secret.Version, err)
+
+		c.setPartitions()
+		c.waitForRemovedNodesToFetchMap()
 		c.verifySecrets(c.openSiteClient(4), latest)
 	})
 }

@@ -54,6 +54,25 @@ func TestRegionFailsOverSoonAfterTheReturnOfAnother(t *testing.T) {
 	})
 }
 
+func TestRegionThatFailsBeforeASuspensionHasClosedStopsReads(t *testing.T) {
+	runClusterWithoutReturns(t, func(t *testing.T, c *failoverCluster) {
+		secrets := c.selectPairSecrets(c.selectPairSecrets(c.createSecrets("accounts", 128, smallSecretSize), 0, 1), 4, 5)
+		c.isolateSites(4, 5)
+		c.waitForState(suspension.PhaseActive, 4, 5)
+		c.isolateSites(0, 1)
+		time.Sleep(15 * time.Second) // This is virtual time, and the bound of a failover.
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := c.openSiteClient(2).Get(ctx, secrets.listPaths()[0])
+		knownbugtest.ExpectSymptom(t, "second-region-outage-gets-no-failover", errors.Is(err, client.ErrUnavailable),
+			"the read returned %v", err)
+
+		c.setPartitions()
+		c.waitForState(suspension.PhaseClosed)
+		c.verifySecrets(c.client, secrets)
+	})
+}
+
 func TestLostRegionWithPendingHandoffsIsRebuilt(t *testing.T) {
 	runClusterWithoutReturns(t, func(_ *testing.T, c *failoverCluster) {
 		operator := c.newMapOperator()
