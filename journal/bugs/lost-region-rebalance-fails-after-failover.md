@@ -21,4 +21,6 @@
 |2, 2, 2|4,320|1,080, 1,080|0|
 |3, 3, 3|94,176|13,932, 19,332|0|
 
+**The remedy was wrong.** The error said to put each secret again. On a real cluster, all 22 then failed again, because the blocked write is retained. After a put and a destroy of the earlier version of each of 28, the run exited with 0. The error now says so.
+
 **Tests.** `register.TestHandoffsOfALostRegionAwaitEachOthersRegion` and `rebalance.TestLostStripeOfACycleIsNotRebuiltWithoutAFifthSite` are expected to fail. `register.TestHandoffsOfALostRegionPassThroughAThirdRegionWithAllStripes` fails with that commit.

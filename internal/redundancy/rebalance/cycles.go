@@ -81,7 +81,8 @@ func (r *runner) moveRemainingSecrets(ctx context.Context) (hasStartedMoves bool
 	}
 	if len(blockedPaths) > 0 {
 		err = fmt.Errorf("%d secrets, among them %q, have stripes that await each other's site or region, and no further "+
-			"site can take one within the region limit; put each again or add a site, and run rebalance again",
+			"site can take one within the region limit; add a site in a region with room, or put each again and destroy "+
+			"its earlier versions or let them expire; then run rebalance again",
 			len(blockedPaths), blockedPaths[:min(len(blockedPaths), maxReportedPathCount)])
 	}
 	return false, err

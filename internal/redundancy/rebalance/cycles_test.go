@@ -52,6 +52,7 @@ func TestLostStripeOfACycleIsNotRebuiltWithoutAFifthSite(t *testing.T) {
 	require.NoError(t, err)
 	_, err = r.moveRemainingSecrets(t.Context())
 	require.ErrorContains(t, err, cyclicPath)
+	require.ErrorContains(t, err, "destroy its earlier versions", "a put alone retains the blocked write")
 	isRefused := len(cycleBreaks) == 0 && err != nil && strings.Contains(err.Error(), "no further site can take one")
 	knownbugtest.ExpectSymptom(t, "cycle-without-fifth-site-fails-rebalance", isRefused, "the moves are %v, and the error is %v", cycleBreaks, err)
 }
