@@ -132,7 +132,7 @@ func (c *failoverCluster) waitForRemovedNodesToFetchMap() {
 
 // Under the goal site, the two sites have 8 shares and a read quorum of the versions before their removal.
 func TestSitesThatWereDeclaredLostFetchTheMapAndAnswerNoRead(t *testing.T) {
-	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
+	runFailoverCluster(t, placement.GoalSite, func(_ *testing.T, c *failoverCluster) {
 		secrets, operator := c.selectPairSecrets(c.createSecrets("lost", 12, smallSecretSize), 4, 5), c.newMapOperator()
 		c.isolateSites(4, 5)
 		c.verifySecrets(c.regionClients[2], secrets)
