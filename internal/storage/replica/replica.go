@@ -41,7 +41,8 @@ type Storage interface {
 	LocateRecords(table store.Table, ids []store.ID, positions []store.Position)
 	Put(table store.Table, id store.ID, value []byte) error
 	Delete(table store.Table, id store.ID) error
-	DeferErasure(table store.Table, id store.ID)
+	DeferErasure(table store.Table, id store.ID, tag store.ErasureTag)
+	ExpediteErasures(tag store.ErasureTag)
 	ListIDs(table store.Table, prefix uint16) []store.ID
 	VisitValues(ctx context.Context, table store.Table, options store.VisitOptions, visit store.Visitor) error
 	OnDurable(callback func())

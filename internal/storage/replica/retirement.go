@@ -24,13 +24,18 @@ func (r *Replica) retireItems(state *keyState, previous *register.State) {
 	if previous.HasSecret() && current.HasSecret() && previous.WriteID != current.WriteID {
 		state.addFormerWrite(previous.WriteID, r.GetTime())
 	}
+	// Invariant: no erasure of a key stays deferred beyond a destroy. Only a group that keeps the range learns each one.
+	hasDestroy := current.DestroyedAt != previous.DestroyedAt || current.DestroyedVersion != previous.DestroyedVersion
+	if hasDestroy && previous.Version > 1 {
+		r.retired.addWrite(retiredWrite{key: state.key, retiredAt: r.GetTime(), isDestroy: true})
+	}
 	// A refresh answers the deaths of holders, and a destroy asks for erasure. A put does neither.
-	isPut := current.HasSecret() && current.Version == previous.Version+1 && current.RefreshedAt == 0 &&
-		current.DestroyedVersion == previous.DestroyedVersion
+	isPut := current.HasSecret() && current.Version == previous.Version+1 && current.RefreshedAt == 0 && !hasDestroy
 	for value := range previous.AllWrites() {
 		switch kept := current.FindWrite(value.WriteID); {
 		case kept == nil:
-			r.retirePredecessor(state, value.WriteID, value.Version, isPut && current.FindVersion(value.Version) == nil)
+			mayDefer := isPut && current.FindVersion(value.Version) == nil && r.Map.Get().KeepsRange(r.Self.Group, state.key.GetRange())
+			r.retirePredecessor(state, value.WriteID, value.Version, mayDefer)
 		case value.Locations.NamesGroup(r.Self.Group) && !kept.Locations.NamesGroup(r.Self.Group):
 			r.addDeparture(state.key, value.WriteID, value.Version)
 		}
@@ -74,7 +79,11 @@ type retiredWrite struct {
 	age     int
 	// isOverwritten is true if a put evicted the write, whose bytes may then stay for longer.
 	isOverwritten bool
+	// isDestroy marks an element without a write, which expedites the erasures of the earlier ones of key.
+	isDestroy bool
 }
+
+func getErasureTag(key placement.KeyID) store.ErasureTag { return store.ErasureTag(getKeyTag(key)) }
 
 func (q *retirementQueue) addWrite(write retiredWrite) {
 	q.mutex.Lock()
@@ -103,8 +112,10 @@ func (r *Replica) eraseRetiredItems(now time.Duration) {
 		}
 		r.Storage.Prefetch(TableItems, ids)
 		for _, write := range writes {
-			if r.eraseWrite(write.key, write.writeID, write.isOverwritten) != nil {
-				write.retiredAt = now
+			if write.isDestroy {
+				r.Storage.ExpediteErasures(getErasureTag(write.key))
+			} else if r.eraseWrite(write.key, write.writeID, write.isOverwritten) != nil {
+				write.retiredAt, write.isOverwritten = now, false // It may now follow a destroy.
 				r.retired.addWrite(write)
 			}
 		}
@@ -127,7 +138,7 @@ func (r *Replica) eraseWrite(key placement.KeyID, writeID sharing.WriteID, isOve
 	if !isForeign && !isRestored {
 		if r.isItemStored(writeID) {
 			if isOverwritten {
-				r.Storage.DeferErasure(TableItems, store.ID(writeID))
+				r.Storage.DeferErasure(TableItems, store.ID(writeID), getErasureTag(key))
 			}
 			if err := r.Storage.Delete(TableItems, store.ID(writeID)); err != nil {
 				return err

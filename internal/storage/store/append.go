@@ -149,7 +149,7 @@ func (s *Store) appendRecord(header recordHeader, value []byte) error {
 	active.records = append(active.records, appended)
 	if superseded := s.applyRecord(active, &appended); superseded.owner != nil {
 		level := urgencyPrompt
-		if header.isTombstone && s.hasDeferredKey && s.deferredKey == (recordKey{header.table, header.id}) {
+		if header.isTombstone && s.deferrals.hasNext && s.deferrals.nextKey == (recordKey{header.table, header.id}) {
 			level = urgencyDeferred
 		}
 		s.scheduleErasure(superseded, level)

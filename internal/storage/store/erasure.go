@@ -60,19 +60,13 @@ type erasureQueue struct {
 	deadline time.Time
 }
 
-// DeferErasure gives a value [DeferredErasureDelay], if the next call of [Store.Delete] deletes it. A
-// small store usually compacts its segment sooner, which saves a random write.
-func (s *Store) DeferErasure(table Table, id ID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.deferredKey, s.hasDeferredKey = recordKey{table, id}, true
-}
-
 // scheduleErasure queues value if it exists and is confidential. The caller holds mutex.
 func (s *Store) scheduleErasure(value obsoleteValue, level urgency) {
 	if value.owner != nil && !s.isReadOnly && slices.Contains(s.options.ErasedTables, value.table) {
 		extent := valueExtent{value.at.offset + uint32(headerSize), value.at.size - uint32(headerSize)}
-		s.erasers[level].queueErasure(value.owner, extent)
+		if s.erasers[level].queueErasure(value.owner, extent); level == urgencyDeferred {
+			s.deferrals.addDeferral(value.owner, extent)
+		}
 	}
 }
 

@@ -288,7 +288,7 @@ func TestDeferredErasureDelaysNoOther(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newErasureFixture(t)
 			putDurably(t, f.Store, erasureRecordCount, nil)
-			f.DeferErasure(0, makeID(deferredNumber))
+			f.DeferErasure(0, makeID(deferredNumber), 1)
 			require.NoError(t, f.Delete(0, makeID(deferredNumber)))
 			require.NoError(t, f.Delete(0, makeID(erasedNumber+erasureRecordCount-deferredNumber)))
 			if deferredNumber == erasedNumber {
@@ -299,4 +299,18 @@ func TestDeferredErasureDelaysNoOther(t *testing.T) {
 			f.requireErasure()
 		})
 	}
+}
+
+func TestExpeditedErasureHasThePromptDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tag, otherTagOfShard = 1, 1<<16 + 1
+		f := newErasureFixture(t)
+		f.DeferErasure(0, makeID(erasedNumber), tag)
+		require.NoError(t, f.Delete(0, makeID(erasedNumber)))
+		f.ExpediteErasures(otherTagOfShard)
+		time.Sleep(erasureTimeout)
+		require.True(t, isOnDisk(f.disk, f.ciphertext))
+		f.ExpediteErasures(tag)
+		f.requireErasure()
+	})
 }

@@ -176,8 +176,7 @@ type Store struct {
 	statistics        Statistics         // DiskBytes is computed on demand
 	visitCount        int                // calls of VisitValues in progress
 	suspects          map[recordKey]bool // true once reported as unreadable
-	deferredKey       recordKey          // of the last DeferErasure, if hasDeferredKey
-	hasDeferredKey    bool
+	deferrals         deferralIndex
 	isReadOnly        bool
 	isClosed          bool
 	fatalError        error
@@ -203,7 +202,7 @@ func (s *Store) Delete(table Table, id ID) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	defer func() { s.hasDeferredKey = false }()
+	defer func() { s.deferrals.hasNext = false }()
 	if _, exists := s.tables[table].findLocation(id); !exists {
 		return s.checkWritable()
 	}

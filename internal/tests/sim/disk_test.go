@@ -109,7 +109,8 @@ func (d *disk) HasEach(table store.Table, ids []store.ID, results []bool) {
 	}
 }
 
-func (d *disk) DeferErasure(store.Table, store.ID) {}
+func (d *disk) DeferErasure(store.Table, store.ID, store.ErasureTag) {}
+func (d *disk) ExpediteErasures(store.ErasureTag)                    {}
 
 func (d *disk) Prefetch(store.Table, []store.ID) {}
 
