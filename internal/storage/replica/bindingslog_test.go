@@ -255,3 +255,18 @@ func TestLaterFormatOfBindingsIsRefused(t *testing.T) {
 	_, err := replica.Open(f.Options)
 	require.ErrorContains(t, err, "format version is 2, expected 1")
 }
+
+func TestRestartBeforeAnErasureLeaksNoBindings(t *testing.T) {
+	f := newBindingsFixture(t)
+	f.saveThreeRecords()
+	f.overwriteSecret("b")
+	incomplete, err := replica.Open(f.Options)
+	require.NoError(t, err)
+	require.Equal(t, 3, incomplete.CountBindings(), "an incomplete disk may lack the record")
+
+	require.NoError(t, f.SetComplete(true))
+	f.Replica, err = replica.Open(f.Options)
+	require.NoError(t, err)
+	require.Len(t, f.expected, 2)
+	f.verifyBindings()
+}
