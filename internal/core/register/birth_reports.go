@@ -18,6 +18,8 @@ const (
 // empty. It is not safe for concurrent use.
 type BirthReports struct {
 	births map[placement.NodeID]map[placement.KeyID]Timestamp
+	// groups holds the group of each node in births.
+	groups map[placement.GroupID]bool
 	// expiresAt is the monotonic time at which all reports are forgotten.
 	expiresAt time.Duration
 }
@@ -26,26 +28,27 @@ type BirthReports struct {
 func (r *BirthReports) AddReport(node placement.NodeID, key placement.KeyID, birth Timestamp, now time.Duration) {
 	if now >= r.expiresAt {
 		r.births, r.expiresAt = map[placement.NodeID]map[placement.KeyID]Timestamp{}, now+birthReportLifetime
+		r.groups = map[placement.GroupID]bool{}
 	}
 	if r.births[node] == nil {
-		r.births[node] = map[placement.KeyID]Timestamp{}
+		r.births[node], r.groups[node.Group] = map[placement.KeyID]Timestamp{}, true
 	}
 	if len(r.births[node]) < maxBirthReportCount {
 		r.births[node][key] = birth
 	}
 }
 
-// RaiseFenceLimit lets command, if it is a fence of the key of layout, reach each birth that two voters of
-// one group have reported.
+// RaiseFenceLimit lets command, if it is a fence of the key of layout, reach each birth that two members of
+// one group have reported. That may be a handoff group.
 func (r *BirthReports) RaiseFenceLimit(layout *placement.Layout, command *Command) {
 	if command.Kind != CommandFence {
 		return
 	}
-	var births voterMaximum[Timestamp]
-	for stripe, group := range layout.Primaries {
+	for group := range r.groups {
+		var births GroupMaximum[Timestamp]
 		for member := range placement.AllMembers.All() {
-			births[stripe].AddReport(member, r.births[placement.NodeID{Group: group, Member: member}][layout.Key])
+			births.AddReport(member, r.births[placement.NodeID{Group: group, Member: member}][layout.Key])
 		}
+		command.IssuedAt = max(command.IssuedAt, min(command.Birth, births.Witnessed))
 	}
-	command.IssuedAt = max(command.IssuedAt, min(command.Birth, births.getWitnessed()))
 }

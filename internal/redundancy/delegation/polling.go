@@ -63,7 +63,7 @@ func startWorker(opened *coordinator.Coordinator, returns *bulk.Throttle) (stop 
 	p := &poller{id: WorkerID(runtime.Uint64()), pool: opened.GetCaller(), runtime: runtime, tasks: timing.NewTaskGroup(runtime)}
 	p.returns, p.Worker = returns, Worker{
 		Map: opened.GetMap(), Authenticator: opened.GetAuthenticator(), Decide: opened.DecideCommand, Submit: opened.SubmitCommand,
-		GetWallTime: opened.GetWallTime,
+		GetWallTime: opened.GetWallTime, ReportAbandonedBirth: opened.ReportAbandonedBirth,
 		CheckReturn: func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool {
 			return repair.CheckReturn(ctx, p.callNode, p.runtime.RunAll, key, value, stripe)
 		},

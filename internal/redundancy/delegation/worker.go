@@ -26,6 +26,9 @@ type Worker struct {
 	Decide func(path string, command register.Command, floor register.Timestamp) *register.SubmitReply
 	// Submit runs a [register.NewCommandWriter], which defers to the path's delegate if there is one.
 	Submit func(ctx context.Context, path string, command register.Command, floor register.Timestamp) register.WriterResult
+	// ReportAbandonedBirth, if set, receives the birth up to which a node asks for a fence. A handoff group casts no
+	// vote, so only these requests make its members witnesses.
+	ReportAbandonedBirth func(node placement.NodeID, path string, birth register.Timestamp)
 	// CheckReturn reports whether the nodes hold the items that let the handoff of a stripe end.
 	CheckReturn func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool
 	IsReachable func(placement.NodeID) bool
@@ -38,6 +41,9 @@ func (w *Worker) RunTask(ctx context.Context, node placement.NodeID, task *Task)
 	notice, request := &ResultNotice{Ticket: task.Ticket}, &task.Request
 	floor := register.LimitFloor(task.Floor, w.GetWallTime())
 	if task.isMaintenance() {
+		if request.Command.Kind == register.CommandFence && w.ReportAbandonedBirth != nil {
+			w.ReportAbandonedBirth(node, request.Path, request.Command.Birth)
+		}
 		notice.Reply = w.runMaintenance(ctx, node.Group, request, floor)
 	} else if w.isRecent(request) && request.VerifySignature(w.Authenticator) == nil {
 		floor = max(floor, register.LimitFloor(request.Floor, w.GetWallTime()))

@@ -18,6 +18,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
 	"github.com/wayward-custody/sharevault/internal/testbed/history"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 const (
@@ -129,6 +130,17 @@ func (w *world) forgeHandoffDigests(honest *repair.HandoffComparisonReply) *repa
 	return forged
 }
 
+// startPolledWorld is [startQuietWorld] with a latency on each link. A worker polls no node at a distance of 0.
+func startPolledWorld() (*world, *placement.Layout) {
+	w, layout := startQuietWorld(firstMoveSeed)
+	for sender := range w.latencies {
+		for receiver, latency := range w.latencies[sender] {
+			w.latencies[sender][receiver] = max(latency, 100*time.Microsecond)
+		}
+	}
+	return w, layout
+}
+
 // handoffScenario is a cluster with one liar in each group, in which one primary group of path is cut off.
 type handoffScenario struct {
 	*client
@@ -178,7 +190,7 @@ func (w *world) countItems(writeID sharing.WriteID) (itemCount int) {
 
 func TestHandoffGroupErasesAnEndedWriteWithoutANotice(t *testing.T) {
 	t.Parallel()
-	const itemCount, retention = placement.StripeCount * placement.SlotsPerStripe, 5 * time.Second
+	const itemCount, retention = placement.StripeCount * placement.SlotsPerStripe, 45 * time.Second
 	runPut := func(s *handoffScenario) { s.runWrite(history.Put) }
 	runDestroy := func(s *handoffScenario) { s.runWrite(history.Destroy) }
 	for name, testCase := range map[string]struct {
@@ -204,7 +216,7 @@ func TestHandoffGroupErasesAnEndedWriteWithoutANotice(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, layout := startQuietWorld(firstMoveSeed)
+			w, layout := startPolledWorld()
 			defer w.stopTasks()
 			s := &handoffScenario{client: &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}, t: t, path: w.paths[0]}
 			for _, e := range w.endpoints {
@@ -237,4 +249,53 @@ func TestHandoffGroupErasesAnEndedWriteWithoutANotice(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A writer whose clock is a day ahead dies after its stores have reached only a handoff group.
+func TestHandedOffItemsWithAFutureBirthAreErased(t *testing.T) {
+	t.Parallel()
+	w, layout := startPolledWorld()
+	defer w.stopTasks()
+	host, holders := hostIndex(len(w.machines)), getHosts(w.clusterMap.ListHandoffGroups(layout.Key)[0], placement.AllMembers)
+	countItems := func() (itemCount int) {
+		for writeID := range w.checker.writes {
+			itemCount += w.countItems(writeID)
+		}
+		return itemCount
+	}
+	w.cutOffGroup(layout.Primaries[3])
+	w.runFor(2 * time.Second)
+	w.clockOffsets[host] += 24 * time.Hour
+	w.addLinkFaults(time.Hour, &linkFault{senders: 1 << host, receivers: ^holders, delay: time.Hour})
+	writer := &client{endpoint: w.newClientEndpoint(host)}
+	writer.runRequest(w.paths[0], history.Put, defaultTimeout, func(history.Outcome) {})
+	w.runFor(50 * time.Millisecond)
+	writer.isDead = true
+	require.Equal(t, placement.SlotsPerStripe, countItems())
+
+	w.runUntil(2*time.Minute, func() bool { return countItems() == 0 })
+	require.Zero(t, countItems())
+	require.NoError(t, w.checker.violation)
+}
+
+// Only a ballot may end a version, and no node may run one.
+func TestVersionOutlastsItsRetentionWithoutAWorker(t *testing.T) {
+	t.Parallel()
+	w, _ := startPolledWorld()
+	defer w.stopTasks()
+	for _, e := range w.endpoints {
+		e.isDead = e.isDead || e.host >= firstWorkerHost
+	}
+	s := &handoffScenario{client: &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}, t: t, path: w.paths[0]}
+	w.policy = register.Policy{MaxVersions: 3, Retention: register.Timestamp(time.Second.Microseconds())}
+	s.runWrite(history.Put)
+	writeID := s.path.chosen.State.WriteID
+	s.runWrite(history.Put)
+	w.runFor(time.Minute)
+	knownbugtest.ExpectSymptom(t, "expiry-waits-for-a-worker", w.countItems(writeID) > 0, "%d items remain", w.countItems(writeID))
+
+	w.startWorkers()
+	w.runUntil(time.Minute, func() bool { return w.countItems(writeID) == 0 })
+	require.Zero(t, w.countItems(writeID))
+	require.NoError(t, w.checker.violation)
 }
