@@ -10,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
+	"github.com/wayward-custody/sharevault/internal/security/signing"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
 )
@@ -26,6 +27,9 @@ type hashAuthenticator struct{}
 
 const clientCertificate = "client"
 
+// clientSignerID is the name under which a node stores that certificate.
+var clientSignerID = signing.GetSignerID(peerCertificate)
+
 func (hashAuthenticator) MayPropose(string) bool                   { return true }
 func (hashAuthenticator) MayDecide(string) bool                    { return true }
 func (hashAuthenticator) MayRead(string) bool                      { return true }
@@ -33,14 +37,14 @@ func (hashAuthenticator) MaySubmit(string, *register.Command) bool { return true
 func (a hashAuthenticator) GetRights() register.Rights             { return a }
 
 func (hashAuthenticator) SignMessage(message []byte) (register.Signature, []byte) {
-	return register.Signature{Signer: register.SignerID{1}, Value: sha512.Sum512(message)}, []byte(clientCertificate)
+	return register.Signature{Signer: clientSignerID, Value: sha512.Sum512(message)}, []byte(clientCertificate)
 }
 
 func (hashAuthenticator) VerifyCertificate(certificate []byte) ([]register.SignerID, error) {
 	if string(certificate) != clientCertificate {
 		return nil, errors.New("certificate is not trusted")
 	}
-	return []register.SignerID{{1}}, nil
+	return []register.SignerID{clientSignerID}, nil
 }
 
 func (a hashAuthenticator) VerifySignature(message []byte, signature *register.Signature, certificate []byte) (register.Rights, error) {
