@@ -93,6 +93,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [CPU time of a node's reads and writes](node-cpu.md)
 - [The start and memory of a large node](node-start.md)
 - [Erasing items in place](erasure-in-place.md)
+- [Erasure without a commit notice](missed-commits.md)
 - [A full node on one vCPU](full-node.md)
 - [Transport: CPU per message](transport.md)
 - [Congestion control](congestion-control.md)

@@ -15,4 +15,13 @@ Four fixes were considered on paper, and none was built:
 
 A birth that the writer signs would let one holder prove it. That changes the item format, and adds a signature to each put.
 
+**Fixed for handoff groups.** Their members cast no vote, so they were never witnesses. A whole stripe could stay, and with two handoffs 8 shares. A worker now also counts the birth in each request for a fence, and believes two members of any one group (`sim.TestHandedOffItemsWithAFutureBirthAreErased`). What remains is at most one item in each group that the writer reached.
+
+Two more options for those were rejected on paper:
+
+|Option|Why not|
+|-|-|
+|Believe one holder once a minute for each path, up to 7 days ahead|A liar could then fence the writes in progress of 1,024 paths a minute, which no node can today|
+|Erase a lone item after an epoch change, for which acceptors refuse older evidence|Only that group refuses it, and the other three are a write quorum|
+
 Test, expected to fail: `register.TestFenceReachesALoneItemWithAFutureBirth`.
