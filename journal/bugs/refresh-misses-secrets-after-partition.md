@@ -18,6 +18,8 @@ At first the wait needed two members of a group, because one may lie. That misse
 
 **One later failure of the script** is not fully explained. At 474c14b, under a load average of about 700, a pass exited with 0 after 388 of 400 secrets. The script counts what the pass refreshed, so it also misses each secret that a gateway's renewal refreshed after the cutoff, which is correct behaviour. Three runs at d3a8b6b, two with 3 paused nodes, read every secret's deal time with a temporary probe. No secret kept its old shares. In one run the pass selected 399 secrets, and the gateways had logged renewals; it exited with 1. A pass that exits with 0 after fewer than 400 did not recur, so renewal is the likely cause, without proof.
 
+**It has since been reproduced as right behaviour.** `_scripts/adapted/refresh-count-omits-renewals` pauses 3 nodes during 12 of 400 puts, as an overload would. In its one run the gateways logged 10 renewals after the cutoff, the pass exited with 0 after 393 secrets, and a second pass selected none. Without the pause the counts were 0 and 400. The original run left no logs, so this shows a sufficient cause, and not that it was the cause.
+
 **Limits.** The disk of a member that answers no scan of a pass has no known age; repair then exposes its secrets by binding spares.
 
 **Cost.** A scan reads each record on 7 members of a group instead of 3, and a candidate is reported 28 times instead of 1 to 3. Not measured.
