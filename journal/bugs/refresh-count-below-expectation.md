@@ -1,9 +1,5 @@
-# `refresh --before` once reported fewer secrets than were due (open)
+# `refresh --before` once reported fewer secrets than were written
 
-**Found by** a model tester.
+**Found by** a model tester. Once, on an overloaded machine, `refresh --before` exited with 0 after 388 of 400 secrets.
 
-**Symptom.** Once, on an overloaded machine, `refresh --before` exited with 0 after 388 of 400 secrets. Background renewal had probably refreshed the others.
-
-**Cause.** Not established.
-
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**Cause.** A gateway that renews a secret after the cutoff makes it no longer due. [A script reproduces the short count](refresh-misses-secrets-after-partition.md), and the logged renewals account for the rest. The original run left no logs, so its cause is inferred.
