@@ -13,8 +13,8 @@
 |Store the other clock as the writer's time|It covers puts under a slow site, but no deletion and no fast site|
 |**Record the difference of the two clocks**|Chosen. Nothing in a pair tells which clock is right, so a rollback can only refuse|
 
-**Fix.** If the clocks differ by over 2 s, the version stores `TimeError`. A rollback fails each path whose deciding put or deletion is that close to the target time.
+**Fix.** If the clocks differ by over 2 s, the version stores `TimeError`. A rollback fails each path whose deciding put or deletion is that close to the target time. The interval in which a path was absent outlasts its versions, so it shrinks by their error.
 
-**Test.** `register.TestVersionRecordsTheDisagreementOfAPair` and `rollback.TestPlanFailsOnlyWithinTheTimeErrorOfAFailover`.
+**Test.** `register.TestVersionRecordsTheDisagreementOfAPair`, `TestIntervalOfAbsenceExcludesTheTimeError` and `rollback.TestPlanFailsOnlyWithinTheTimeErrorOfAFailover`.
 
-**Cost.** 4 to 6 bytes for such a version. The rollback also fails paths that a client with a right clock changed in that interval. The error ends with its version, so by reading, a purge in such a failover that is followed by a put outside it still has a wrong time.
+**Cost.** 4 to 6 bytes for such a version. The rollback also fails paths that a client with a right clock changed in that interval.

@@ -65,3 +65,12 @@ func TestVersionRecordsTheDisagreementOfAPair(t *testing.T) {
 		}
 	}
 }
+
+func TestIntervalOfAbsenceExcludesTheTimeError(t *testing.T) {
+	var history PutHistory
+	history.recordPut(&Value{Version: 1, PutAt: 100, TimeError: 30}, &Value{Version: 2, PutAt: 200}, Policy{})
+	require.Equal(t, PutHistory{AbsentUntil: 70}, history)
+	purged := Value{Version: 2, DeletedAt: 300, Deletion: DeletionPurged, TimeError: 30}
+	history.recordPut(&purged, &Value{Version: 3, PutAt: 400, TimeError: 20}, Policy{})
+	require.Equal(t, PutHistory{AbsentSince: 330, AbsentUntil: 380}, history)
+}

@@ -10,7 +10,8 @@ type PutHistory struct {
 	// after it has read the policy, and its version limit would evict the versions that a higher one has retained.
 	Policy Policy
 	// The path was unwritten or purged from AbsentSince until the put at AbsentUntil, by the voters' clocks. Both are
-	// 0 if that is unknown, and while the path is at version 1, whose [Value.PutAt] tells the same.
+	// 0 if that is unknown, and while the path is at version 1, whose [Value.PutAt] tells the same. The interval
+	// outlasts its versions, so it excludes their [Value.TimeError].
 	AbsentSince, AbsentUntil Timestamp
 }
 
@@ -38,8 +39,10 @@ func (h *PutHistory) recordPut(previous, latest *Value, policy Policy) {
 	}
 	switch {
 	case previous.Deletion == DeletionPurged, previous.Version == 0 && latest.Version > 1:
-		h.AbsentSince, h.AbsentUntil = previous.DeletedAt, latest.PutAt
+		h.AbsentSince, h.AbsentUntil = previous.DeletedAt+previous.TimeError, latest.getEarliestPutTime()
 	case previous.Version == 1:
-		h.AbsentUntil = previous.PutAt
+		h.AbsentUntil = previous.getEarliestPutTime()
 	}
 }
+
+func (v *Value) getEarliestPutTime() Timestamp { return v.PutAt - min(v.PutAt, v.TimeError) }
