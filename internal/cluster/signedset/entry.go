@@ -55,7 +55,7 @@ const (
 	KindMigration
 	// KindToken has one entry for each token, whose digest is the subject.
 	KindToken
-	// KindRole has one entry for each name of a login role.
+	// KindRole has one entry for each name of a login role, and one without a payload for each creation of a role.
 	KindRole
 	// KindSecretID has one entry for each AppRole secret ID, whose digest is the subject.
 	KindSecretID

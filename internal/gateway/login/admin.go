@@ -35,22 +35,27 @@ func (a Admin) SetRole(ctx context.Context, role Role) (Role, error) {
 		var contents []signedset.Content
 		// The read can miss an interrupted change, which would outrank this one with an equal version.
 		content.Version = uint64(max(set.Time.SiteTime.UnixMilli(), 1))
-		role.ID = deriveRoleID(set.Set, role.Name)
+		role.ID, role.creationNonce = deriveRoleID(set.Set, role.Name), generateCreationNonce()
 		if entry := set.GetEntry(content.Key); entry != nil {
 			content.Version = max(content.Version, entry.Version+1)
 			if previous := decodeRole(entry); previous != nil && set.IsRevoked(previous.ID.getRevocation()) {
 				contents = append(contents, previous.ID.getRevocation().CreateContent())
 			} else if previous != nil {
-				role.ID = previous.ID
+				role.ID, role.creationNonce = previous.ID, previous.creationNonce
 			}
 		}
 		content.Payload = codec.Encode(&role)
-		return append(contents, content), nil
+		marker := signedset.Content{Key: role.creationNonce.getMarkerKey(role.ID), Version: 1}
+		return append(contents, marker, content), nil
 	})
 	if err != nil {
 		return Role{}, err
 	}
-	if entry := set.GetEntry(content.Key); entry == nil || !bytes.Equal(entry.Payload, content.Payload) {
+	entry := set.GetEntry(content.Key)
+	if current := decodeRole(entry); current != nil {
+		role.creationNonce = current.creationNonce // A concurrent creation with equal settings is no conflict.
+	}
+	if entry == nil || !bytes.Equal(entry.Payload, codec.Encode(&role)) {
 		return Role{}, fmt.Errorf("%w: a concurrent change has replaced the role", client.ErrConflict)
 	}
 	return role, nil

@@ -86,6 +86,8 @@ type claims struct {
 	roleName   string
 	roleID     RoleID
 	generation uint64
+	// creationNonce is that of the role at the login.
+	creationNonce creationNonce
 	// secretID is zero unless the login has used an AppRole secret ID.
 	secretID            secretIDAccessor
 	issuedAt, expiresAt time.Time
@@ -99,12 +101,20 @@ func (m *claims) Code(c *codec.Codec) {
 	c.String(&m.roleName)
 	c.Array(m.roleID[:])
 	c.Require(m.id.getRoleTag() == roleTag(m.roleID[:]))
-	codec.Uint(c, &m.generation)
+	m.codeGeneration(c)
 	c.Array(m.secretID[:])
 	token.CodeTime(c, &m.issuedAt)
 	token.CodeTime(c, &m.expiresAt)
 	c.Require(!m.issuedAt.IsZero() && !m.expiresAt.IsZero())
 	c.Bytes(&m.certificate)
+}
+
+// codeGeneration puts the creation nonce above the generation, where the tokens of earlier releases have 0.
+func (m *claims) codeGeneration(c *codec.Codec) {
+	const generationBitCount = 32
+	combined := uint64(m.creationNonce)<<generationBitCount | m.generation
+	codec.Uint(c, &combined)
+	m.creationNonce, m.generation = creationNonce(combined>>generationBitCount), combined%(1<<generationBitCount)
 }
 
 // getSignedMessage includes the salt of the cluster map, because clusters can share an authority.

@@ -145,3 +145,40 @@ func TestConcurrentCreationsOfARoleChooseOneID(t *testing.T) {
 		require.NotEqual(t, deletedID, first[0].ID)
 	})
 }
+
+func TestTokenOfAConcurrentCreationOfItsRoleStaysValid(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		gateway := f.startGateway(0)
+		text := f.logIn(gateway).Text
+		// This is the entry of a command that has read the set before the first creation.
+		concurrent := f.role
+		concurrent.creationNonce++
+		key := getRoleKey(concurrent.Name)
+		f.writeContents(signedset.Content{
+			Key: key, Version: gateway.replica.GetEntry(key).Version + 1, Payload: codec.Encode(&concurrent),
+		})
+		time.Sleep(propagationTime)
+		require.Equal(t, concurrent.creationNonce, gateway.getRole(key).creationNonce)
+		f.requireVerdict(gateway, text, nil)
+		f.requireVerdict(gateway, f.logIn(gateway).Text, nil)
+	})
+}
+
+func TestRoleRefusesTheTokensOfALostCreation(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		gateway := f.startGateway(0)
+		current := f.logIn(gateway).Text
+		// The signed set has lost the creation of this role, and any revocation of its token.
+		lost := f.role
+		lost.creationNonce++
+		text, err := gateway.signToken(&proof{role: &lost}, time.Now())
+		require.NoError(t, err)
+		f.requireVerdict(gateway, text, token.ErrUnknown)
+
+		require.Equal(t, f.role, f.setRole(Role{Name: f.role.Name, Method: MethodAppRole}))
+		time.Sleep(propagationTime)
+		f.requireVerdict(gateway, current, nil)
+		require.NoError(t, f.admin.DeleteRole(t.Context(), f.role.Name))
+		require.NotEqual(t, f.role.creationNonce, f.setRole(f.role).creationNonce)
+	})
+}

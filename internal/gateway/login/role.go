@@ -12,6 +12,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -26,8 +28,11 @@ const (
 	// MaxLifetime bounds [Role.MaxTTL], and thus the time for which the nodes keep a revocation.
 	MaxLifetime = 32 * 24 * time.Hour
 
-	roleFormatVersion = 1
-	roleLabel         = "sharevault role v1\x00"
+	// roleFormatVersion adds the creation nonce to minRoleFormatVersion.
+	roleFormatVersion    = 2
+	minRoleFormatVersion = 1
+	roleLabel            = "sharevault role v1\x00"
+	creationLabel        = "sharevault role creation v1\x00"
 )
 
 // Method is a way to log in. The values are part of the format.
@@ -66,6 +71,21 @@ func (id RoleID) getRevocation() signedset.Revocation {
 	return signedset.Revocation{Target: signedset.CreateTarget(roleLabel, id[:])}
 }
 
+// creationNonce distinguishes the creations of roles that have one ID. It is 0 for a role of an earlier release.
+//
+// Invariant: a token is valid only if the signed set holds the creation of the role that has issued it. A set that has
+// lost a creation has also lost the later revocations, and derives the same ID for the next role with that name.
+type creationNonce uint32
+
+func generateCreationNonce() creationNonce { return 1 + rand.N[creationNonce](math.MaxUint32) }
+
+// getMarkerKey names an entry without a payload. It outlasts the entry of its role, which a concurrent creation can
+// replace.
+func (n creationNonce) getMarkerKey(id RoleID) signedset.Key {
+	subject := sha256.Sum256(fmt.Appendf(nil, "%s%v %d", creationLabel, id, n))
+	return signedset.Key{Kind: signedset.KindRole, Subject: subject}
+}
+
 // Role says who may log in, and what the tokens may do. A change also applies to the existing tokens.
 type Role struct {
 	Name   string
@@ -89,6 +109,8 @@ type Role struct {
 	// Exactly one of KeySet, which is a JSON Web Key Set, and KeySetURL is set.
 	KeySet    []byte
 	KeySetURL string
+
+	creationNonce creationNonce
 }
 
 func getRoleKey(name string) signedset.Key {
@@ -112,7 +134,9 @@ func (r *Role) ValidateFields() error {
 	case len(r.Authorities) > 0 && !x509.NewCertPool().AppendCertsFromPEM(r.Authorities):
 		return errors.New("the authorities of the role contain no PEM certificate")
 	}
-	if size := len(codec.Encode(r)); size > signedset.MaxPayloadSize {
+	largest := *r
+	largest.creationNonce = math.MaxUint32
+	if size := len(codec.Encode(&largest)); size > signedset.MaxPayloadSize {
 		return fmt.Errorf("role has %d bytes, the limit is %d bytes", size, signedset.MaxPayloadSize)
 	}
 	return r.validateMethodFields()
@@ -141,8 +165,14 @@ func (r *Role) validateMethodFields() error {
 // Code implements [codec.Message].
 func (r *Role) Code(c *codec.Codec) {
 	version := uint8(roleFormatVersion)
+	if r.creationNonce == 0 {
+		version = minRoleFormatVersion
+	}
 	codec.Uint(c, &version)
-	c.Require(version == roleFormatVersion)
+	if version == roleFormatVersion {
+		codec.Uint(c, &r.creationNonce)
+	}
+	c.Require(version == minRoleFormatVersion || r.creationNonce != 0)
 	c.String(&r.Name)
 	c.Array(r.ID[:])
 	c.String((*string)(&r.Method))

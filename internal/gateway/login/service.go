@@ -165,7 +165,7 @@ func (s *Service) signToken(proved *proof, now time.Time) (string, error) {
 	}
 	maxExpiry := getEarliest(now.Add(role.MaxTTL), signer.Certificate.NotAfter)
 	issued := claims{
-		roleName: role.Name, roleID: role.ID, generation: proved.generation,
+		roleName: role.Name, roleID: role.ID, creationNonce: role.creationNonce, generation: proved.generation,
 		secretID: proved.secretID, issuedAt: now, expiresAt: getEarliest(now.Add(role.TTL), maxExpiry),
 	}
 	issued.id.maxExpiryUnixMilliseconds = uint64(maxExpiry.UnixMilli())

@@ -41,6 +41,7 @@ type session struct {
 	id                  tokenID
 	accessor, roleName  string
 	roleID              RoleID
+	creationNonce       creationNonce
 	roleKey             signedset.Key
 	issuedAt, expiresAt time.Time
 	issuer              *issuer
@@ -120,6 +121,7 @@ func (s *Service) getSession(text string) *session {
 	verified := &session{
 		id: parsed.id, accessor: parsed.id.formatAccessor(), roleName: parsed.roleName, roleID: parsed.roleID,
 		roleKey: roleKey, issuedAt: parsed.issuedAt, expiresAt: parsed.expiresAt, issuer: signer,
+		creationNonce: parsed.creationNonce,
 		revocations: [...]signedset.Revocation{
 			parsed.id.getRevocation(), signedset.GetGenerationRevocation(roleKey.Subject, parsed.generation),
 			parsed.roleID.getRevocation(), parsed.secretID.getRevocation(),
@@ -179,6 +181,9 @@ func (s *Service) checkSession(verified *session, now time.Time) (result verdict
 	}
 	role := s.getRole(verified.roleKey)
 	if role == nil || role.ID != verified.roleID || !mayIssue(&signer.peer, role) {
+		return result, token.ErrUnknown
+	}
+	if nonce := verified.creationNonce; nonce != role.creationNonce && s.replica.GetEntry(nonce.getMarkerKey(role.ID)) == nil {
 		return result, token.ErrUnknown
 	}
 	timeRange := s.tokens.GetTimeRange(now)

@@ -125,6 +125,9 @@ func (r Registry) RevokeAllTokens(ctx context.Context) error {
 		}
 		var generationRevocations []signedset.Content
 		for _, role := range set.ListEntries(signedset.KindRole) {
+			if len(role.Payload) == 0 {
+				continue // The marker of a creation has no generations.
+			}
 			intents, revocations := set.PlanGenerationRevocations(role.Subject)
 			contents, generationRevocations = append(contents, intents...), append(generationRevocations, revocations...)
 		}
