@@ -16,13 +16,15 @@ const maxSiteSkew = time.Second
 type Clock struct {
 	// QuorumTime is a wall time that the clocks of every answering site have reached.
 	QuorumTime time.Time
-	// The time of the median site was between earliestSiteTime and latestSiteTime at the local time measuredAt.
-	earliestSiteTime, latestSiteTime, measuredAt time.Time
-	readDuration                                 time.Duration
+	// The two medians of the sites' times are equal for an odd number of sites. At the local time measuredAt, each
+	// had advanced by at most readDuration.
+	lowerMedian, upperMedian, measuredAt time.Time
+	readDuration                         time.Duration
 }
 
 // TimeRange holds the present unless both the local clock and the median of the sites' clocks are wrong.
-// Its ends are equal while those agree.
+// Its ends are equal while those agree. It spans both medians of an even number of sites: the local clock can share
+// the time source of one site, so it breaks no tie.
 //
 // Invariant: a credential is dated by Earliest and is accepted only if it is valid at Latest, so no single clock
 // extends it. It is reported as expired only if it has expired at Earliest.
@@ -30,6 +32,8 @@ type TimeRange struct {
 	Earliest, Latest time.Time
 	// SiteTime is the time that the sites' clocks support. It orders the changes of different hosts.
 	SiteTime time.Time
+	// LocalSkew is the distance of the local clock from the span of the medians.
+	LocalSkew time.Duration
 }
 
 // listSiteTimes returns the median time of each site with a read quorum of answers, in ascending order.
@@ -50,10 +54,9 @@ func (o *round) listSiteTimes() (siteTimes []time.Time) {
 // newClock takes the sorted times that the sites have read since startedAt, and truncated to milliseconds.
 func newClock(siteTimes []time.Time, startedAt time.Time) Clock {
 	now := time.Now()
-	lowerMedian, upperMedian := siteTimes[(len(siteTimes)-1)/2], siteTimes[len(siteTimes)/2]
 	return Clock{
 		QuorumTime: siteTimes[0], measuredAt: now, readDuration: now.Sub(startedAt),
-		earliestSiteTime: lowerMedian, latestSiteTime: upperMedian.Add(now.Sub(startedAt) + time.Millisecond),
+		lowerMedian: siteTimes[(len(siteTimes)-1)/2], upperMedian: siteTimes[len(siteTimes)/2],
 	}
 }
 
@@ -65,15 +68,24 @@ func (c *Clock) GetRange(now time.Time) TimeRange {
 	if c.measuredAt.IsZero() {
 		return result
 	}
-	elapsed := now.Sub(c.measuredAt)
-	if latestSiteTime := c.latestSiteTime.Add(elapsed); wallTime.After(latestSiteTime) {
-		result.Earliest, result.SiteTime = latestSiteTime.UTC(), latestSiteTime.UTC()
-	} else if earliestSiteTime := c.earliestSiteTime.Add(elapsed); wallTime.Before(earliestSiteTime) {
-		result.Latest, result.SiteTime = earliestSiteTime.UTC(), earliestSiteTime.UTC()
+	// The nodes truncate their times to milliseconds.
+	elapsed, maxAge := now.Sub(c.measuredAt), c.readDuration+time.Millisecond
+	lowerMedian, upperMedian := c.lowerMedian.Add(elapsed).UTC(), c.upperMedian.Add(elapsed).UTC()
+	if limit := lowerMedian.Add(maxAge); wallTime.After(limit) {
+		result.Earliest = limit
 	}
+	if wallTime.Before(upperMedian) {
+		result.Latest = upperMedian
+	}
+	if limit := upperMedian.Add(maxAge); wallTime.After(limit) {
+		result.SiteTime = limit
+	} else if wallTime.Before(lowerMedian) {
+		result.SiteTime = lowerMedian
+	}
+	result.LocalSkew = wallTime.Sub(result.SiteTime).Abs()
 	// If the sites are split evenly, the earlier time is the harmless version: the next change can exceed it.
-	if limit := c.earliestSiteTime.Add(elapsed + c.readDuration + maxSiteSkew); result.SiteTime.After(limit) {
-		result.SiteTime = limit.UTC()
+	if limit := lowerMedian.Add(c.readDuration + maxSiteSkew); result.SiteTime.After(limit) {
+		result.SiteTime = limit
 	}
 	return result
 }

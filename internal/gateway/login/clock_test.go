@@ -112,3 +112,20 @@ func TestTokenWithAFutureLoginTimeIsRefused(t *testing.T) {
 		f.requireVerdict(gateway, text, token.ErrUnknown)
 	})
 }
+
+func TestLocalClockBreaksNoTieBetweenTwoSites(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		gateway := f.startGateway(0)
+		text := f.logIn(gateway).Text
+		f.IsolateSites(2, 3)
+		// The token has expired by the clock of site 1 alone.
+		f.skewLocalClocks(-2*testTTL, 0)
+		f.requireVerdict(gateway, text, token.ErrUncertainTime)
+		require.False(t, gateway.tokens.IsClockSkewed())
+
+		const skew = testTTL / 2
+		f.skewLocalClocks(skew, 0)
+		f.requireVerdict(gateway, text, nil)
+		require.WithinDuration(t, time.Now().Add(testTTL-skew), f.logIn(gateway).ExpiresAt, 2*time.Second)
+	})
+}

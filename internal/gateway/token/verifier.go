@@ -189,8 +189,7 @@ func (v *Verifier) GetTimeRange(now time.Time) signedset.TimeRange {
 
 // IsClockSkewed reports whether the local clock differs from those of the nodes by more than [MaxClockSkew].
 func (v *Verifier) IsClockSkewed() bool {
-	now := v.GetTimeRange(time.Now())
-	return now.Latest.Sub(now.Earliest) > MaxClockSkew
+	return v.GetTimeRange(time.Now()).LocalSkew > MaxClockSkew
 }
 
 // PlanRevocation returns the revocation with which a gateway ends the token of text.
