@@ -57,7 +57,7 @@ func matchesEmailAddress(pattern, address string) bool {
 func matchesURI(pattern string, uri *url.URL) bool {
 	schemePattern, restPattern, hasHost := strings.Cut(pattern, "://")
 	if !hasHost {
-		return uri.Opaque != "" && matchesPattern(pattern, uri.String())
+		return pattern == uri.Scheme+":*" || uri.Opaque != "" && matchesPattern(pattern, uri.String())
 	}
 	hostPattern, _, hasPath := strings.Cut(restPattern, "/")
 	pathPattern := restPattern[len(hostPattern):]

@@ -47,6 +47,9 @@ func TestCertificateLoginStaysWithinNameConstraints(t *testing.T) {
 		{team, withURI("spiffe://a.web.example/b/c"), "spiffe://*", true},
 		{team, withURI("spiffe://a.web.example/b/c"), "*", true},
 		{root, withURI("urn:service:web"), "urn:service:*", true},
+		{team, withURI("spiffe://a.web.example/b/c"), "spiffe:*", true},
+		{team, withURI("https://a.web.example/b/c"), "spiffe:*", false},
+		{team, withURI("spiffe://a.web.example/a.batch.example"), "spiffe:*.batch.example", false},
 	} {
 		role := &Role{
 			Method: MethodCertificate, Subjects: []string{testCase.pattern},
