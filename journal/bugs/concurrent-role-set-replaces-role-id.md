@@ -8,4 +8,4 @@
 
 **Test.** `login.TestConcurrentCreationsOfARoleChooseOneID`.
 
-**Cost.** A holder of the map can compute a role's ID. Every client could already read it.
+**Cost.** A holder of the map can compute a role's ID. Every client could already read it. The derived ID also [revived revoked tokens](recreated-role-revives-revoked-tokens.md), until each creation got a nonce.

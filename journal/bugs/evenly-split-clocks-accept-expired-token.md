@@ -6,6 +6,8 @@
 
 **Fix.** The range spans the local clock and both medians. `/readyz` still fails only if the local clock is outside the medians, so that a tie does not take every gateway out of service.
 
+**Repeats.** The script showed the bug in 2 of 2 runs, and passes 3 of 3.
+
 **Test.** `login.TestLocalClockBreaksNoTieBetweenTwoSites`.
 
 **Cost.** While the answering sites are split evenly, the gateways with the right time also answer 503 to a credential that has expired by the other half. They cannot tell which half they are in.

@@ -15,6 +15,8 @@
 
 **Fix.** Each creation draws a nonce, which the role and its tokens carry, and writes a marker for it. A token needs the role's nonce, or one with a marker. Markers only accumulate, so overlapping creations keep each other's tokens, and a set that lost the revocations has also lost the marker.
 
+**Repeats.** The script showed the bug in 2 of 2 runs, and passes 3 of 3.
+
 **Tests.** `login.TestRoleRefusesTheTokensOfALostCreation` and `login.TestTokenOfAConcurrentCreationOfItsRoleStaysValid`.
 
 **Cost.** New roles have format 2; those of earlier releases and their tokens keep their encoding. A token grows by up to 9 bytes, and the set by one entry for each creation. The check of a token compares one more integer.

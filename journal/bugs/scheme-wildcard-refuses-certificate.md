@@ -6,4 +6,6 @@
 
 **Fix.** `SCHEME:*` names no host, so it matches every URI of its scheme.
 
+**Repeats.** The script showed the bug in 2 of 2 runs, and passes 3 of 3.
+
 **Test.** Three more cases in `login.TestCertificateLoginStaysWithinNameConstraints`.
