@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 func TestPlanStep(t *testing.T) {
@@ -141,4 +142,19 @@ func TestPlanFailsOnlyWithinTheTimeErrorOfAFailover(t *testing.T) {
 			require.Equal(t, expected, step.Outcome, offset)
 		}
 	}
+}
+
+func TestRollbackToAnotherTimeHidesAnEarlierRun(t *testing.T) {
+	firstTime := time.Unix(1000, 0)
+	// The first run has undeleted version 1, and a client has put version 2.
+	history := client.History{
+		Versions:     []client.VersionInfo{{Version: 2, PutAt: time.Unix(2000, 0)}, {Version: 1, PutAt: time.Unix(500, 0)}},
+		LastRollback: client.Rollback{TargetTime: firstTime, Version: 1},
+	}
+	_, err := planStep("", &history, &Options{TargetTime: firstTime})
+	require.ErrorIs(t, err, client.ErrConflict)
+	history.LastRollback = client.Rollback{TargetTime: time.Unix(400, 0), Version: 1, IsDeleted: true}
+	step, err := planStep("", &history, &Options{TargetTime: firstTime})
+	knownbugtest.ExpectSymptom(t, "rollback-forgets-earlier-target-time", err == nil && step.Outcome == OutcomeRestored,
+		"the repeated run plans %q, with the error %v", step.Outcome, err)
 }
