@@ -6,4 +6,4 @@
 
 **Cause.** An export reads each path as a client does, and the format has no records for the signed set.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `migrate.TestBackupOmitsRetainedAndSoftDeletedVersions` (the versions only).

@@ -6,4 +6,4 @@
 
 **Cause.** The gateway reads no CRL, and asks no OCSP responder.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `login.TestRevokedCertificateLogsIn`.

@@ -6,4 +6,4 @@
 
 **Cause.** The record keeps an old disk from reviving the secret, and nothing bounds the age of such a disk. Identifiers of sites and groups are never reused.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `integration.TestPurgedPathKeepsItsRecords` (the first 30 s).

@@ -6,4 +6,4 @@
 
 **Cause.** The sharing is not verifiable, and nodes check a proposer's rights, but not that its state follows from the previous one. A fix needs commitments to the deltas.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `integration.TestDeltasThatAreNoSharingOfZeroDestroyASecret` (the dealer only).

@@ -6,4 +6,4 @@
 
 **Cause.** Each epoch starts a new scan, whose comparison and survey are charged to the repair budget before any step, and the debt outlasts the epoch. It showed in 3 of 3 runs. The proposed fix reserves part of the budget for orders, and keeps the survey across epochs.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `repair.TestScansOfFrequentEpochsUseUpTheRepairBudget` (with a scaled budget).

@@ -6,4 +6,4 @@
 
 **Cause.** A node bounds its concurrent handshakes in total and for each address, before it knows the caller.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `transport.TestSixteenAddressesOccupyAllHandshakes`.

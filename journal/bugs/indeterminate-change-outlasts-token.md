@@ -6,4 +6,4 @@
 
 **Cause.** Another proposer completes an accepted write, and copies of the signed set merge without a ballot. See [the fix for refused renewals](refused-renewal-revives-expired-token.md).
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `login.TestIndeterminateRenewalRevivesAnExpiredToken` (the renewal only).

@@ -6,4 +6,4 @@
 
 **Cause.** All records of an exchange can be in the unshipped tails of those logs. See [the narrowing](k24-losses-within-one-margin.md).
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `audit.TestThreeLogsThatAreLostTogetherLeaveAGapInSecrecy`.

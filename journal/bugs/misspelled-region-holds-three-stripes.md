@@ -6,4 +6,4 @@
 
 **Cause.** The map is the only source of a site's region. [Commands that lift the limit](k4-region-limit-without-consent.md) now need consent.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `placement.TestMisspelledRegionHoldsThreeStripes` (the first only).

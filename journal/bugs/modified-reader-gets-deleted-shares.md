@@ -6,4 +6,4 @@
 
 **Cause.** The client enforces these rules. A holder checks only the right to read the path.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `integration.TestReaderObtainsTheSharesOfASoftDeletedSecret` (the first only).

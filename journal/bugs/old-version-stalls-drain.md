@@ -6,4 +6,4 @@
 
 **Cause.** A refresh needs all four stripes, and the drain does not discard a retained version.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `integration.TestDrainNamesAnOldVersionThatCannotMove` (the drain only).

@@ -6,4 +6,4 @@
 
 **Cause.** The limits apply to a role, because a login yields any number of tokens. See the fixes of [slots](stalled-uploads-block-all-tokens.md) and [self-revocations](self-revocations-block-operator-revocation.md).
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `login.TestFullRoleRefusesTheSelfRevocationOfAnotherToken` (the second only).

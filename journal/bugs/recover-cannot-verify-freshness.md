@@ -6,4 +6,4 @@
 
 **Cause.** It reads only the disks that it is given, and runs no ballot.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `recovery.TestRecoveryPrefersAnUnacknowledgedVersion` (the unacknowledged version only).

@@ -6,4 +6,4 @@
 
 **Cause.** A stripe has 7 items of rank 4. After some triple losses no 3 survivors span a lost item, and after 4 losses the site lacks the rank.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `repair.TestSomeDecodableLossesNeedAFourthHelper` (the first only).

@@ -6,4 +6,4 @@
 
 **Cause.** Vault's API has no request ID, so a gateway cannot tell a repetition from a new write. It drops a change only if [its own connection ends](abandoned-purge-erases-later-write.md).
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `gateway.TestResentPutOverwritesALaterWrite` (the resend only).

@@ -6,4 +6,4 @@
 
 **Cause.** A restarted disk cannot be told from a snapshot, so the recovery [waits](../../model/README.md#rollback-bound) rather than risk an acknowledged write.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `integration.TestTwoRestartedSitesWaitForASiteThatIsDown` (the first only).

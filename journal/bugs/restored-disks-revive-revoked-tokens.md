@@ -6,4 +6,4 @@
 
 **Cause.** The nodes' disks hold the only durable copies of the signed set.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `login.TestRestoreOfAllDisksRevivesARevokedToken` (the first only).

@@ -6,4 +6,4 @@
 
 **Cause.** Signatures have no trusted time, so a node cannot tell one from before the revocation from a later one. See [the fix for maps](k34-map-of-a-revoked-operator.md).
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `revocation.TestRevokedOperatorStillRevokesCertificates` (the first only).

@@ -6,4 +6,4 @@
 
 **Cause.** The command learns the keys of nodes from handshakes, evidence and that directory. See [the fix for other nodes](node-key-revocation-reports-success.md).
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `integration.TestKeyOfASilentNodeIsRevokedWithoutEffect`.

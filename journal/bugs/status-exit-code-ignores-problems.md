@@ -6,4 +6,4 @@
 
 **Cause.** The exit code covers only reads, writes and whole stripes, as the nodes report them.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `status.TestReportIsHealthyDespiteAFailedAuditOrALostMapService`.

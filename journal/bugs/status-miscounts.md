@@ -6,4 +6,4 @@
 
 **Cause.** The number of secrets is estimated from the number of items. The cause of the count of [retired holders](../where-the-time-goes.md) is unknown.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `integration.TestStatusCountsRetainedVersionsAsSecrets` (the secrets only).

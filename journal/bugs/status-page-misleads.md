@@ -6,4 +6,4 @@
 
 **Cause.** Not investigated. The last two are described with [the monitor](monitor-hides-stripes-in-removed-group.md) and [the audit](later-restart-shortens-an-overdue-gap.md).
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `status.TestDeadCollectorsRemoveTheLastProvedTime` (the collector only).

@@ -6,4 +6,4 @@
 
 **Cause.** A restored disk looks intact, and a write is acknowledged once 3 groups have its record. The fourth holds its items, which a recovery does not consult. Waiting for all 4 groups would stop writes in each site outage.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `integration.TestRollbackOfThreeGroupsReturnsAnOlderVersion` (without a failover).

@@ -6,4 +6,6 @@
 
 **Cause.** A node believes a claim that two members of one group make. More witnesses would tolerate fewer dead members.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**Attempt.** Commit notices from two members deleted nothing in 30 s. The test shows the forged deletion in a read; an erasure through a catch-up or a ballot was not tried.
+
+**State.** Not fixed. The expected-to-fail test is `integration.TestReaderBelievesADeletionThatTwoLiarsOfOneGroupForge` (the wrong read only).

@@ -6,4 +6,4 @@
 
 **Cause.** The bindings of spares are stored in the site, and only the lease in remote groups shows that they are outdated. [Lost writes](../lost-writes.md#what-remains-by-reading) describes the second trigger.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Not fixed. The expected-to-fail test is `lease.TestRollbackIsUndetectedAfterTheLossOfTwoWitnesses` (the missed rollback only).

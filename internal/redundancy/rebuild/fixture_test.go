@@ -94,7 +94,7 @@ type exchange struct {
 	reply    codec.Message
 }
 
-// memoryCluster connects 50 services by function calls.
+// memoryCluster connects the services of its nodes by function calls.
 type memoryCluster struct {
 	t          testing.TB
 	clusterMap *placement.Map
@@ -110,12 +110,17 @@ type memoryCluster struct {
 }
 
 func newMemoryCluster(t testing.TB) *memoryCluster {
+	return newMemoryClusterOfSize(t, placement.StripeCount+1, 1)
+}
+
+func newMemoryClusterOfSize(t testing.TB, siteCount, groupsPerSite int) *memoryCluster {
 	c := &memoryCluster{t: t, services: map[placement.NodeID]*Service{}, replicas: map[placement.NodeID]*memoryReplica{}}
 	c.writes = map[placement.KeyID]*write{}
 	var sites []placement.Site
 	var groups []placement.Group
-	for site := range placement.StripeCount + 1 {
-		sites, groups = append(sites, placement.Site{Name: fmt.Sprint(site), Region: fmt.Sprint(site)}), append(groups, placement.Group{Site: site})
+	for site := range siteCount {
+		sites = append(sites, placement.Site{Name: fmt.Sprint(site), Region: fmt.Sprint(site)})
+		groups = append(groups, slices.Repeat([]placement.Group{{Site: site}}, groupsPerSite)...)
 	}
 	authority, err := identity.NewAuthority()
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // newWholeStatus returns a whole stripe in which member p has position p.
@@ -180,4 +181,14 @@ func TestOnlySevenTripleLossesUseFourHelpers(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSomeDecodableLossesNeedAFourthHelper(t *testing.T) {
+	var losses []sharing.SlotSet
+	for lostSlots := range sharing.AllSlots {
+		if getMaxHelperCount(0, lostSlots, 0) > 3 {
+			losses = append(losses, lostSlots)
+		}
+	}
+	knownbugtest.ExpectSymptom(t, "repair-exceeds-three-neighbours", len(losses) > 0, "the plans for the lost slots %07b have 4 helpers", losses)
 }

@@ -14,7 +14,11 @@ import (
 
 // startScheduler runs a scheduler for agent until the end of the test.
 func startScheduler(t *testing.T, agent *Agent) *Scheduler {
-	scheduler := NewScheduler(agent, func() Budget { return GetDefaultBudget(0, 0) },
+	return startSchedulerWithBudget(t, agent, GetDefaultBudget(0, 0))
+}
+
+func startSchedulerWithBudget(t *testing.T, agent *Agent, budget Budget) *Scheduler {
+	scheduler := NewScheduler(agent, func() Budget { return budget },
 		func(placement.MemberSet) time.Duration { return DefaultDelay })
 	var tasks sync.WaitGroup
 	tasks.Go(func() { scheduler.Run(t.Context()) })

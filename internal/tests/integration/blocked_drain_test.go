@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // A stripe that returns to a former site needs a refresh first, which a version that has lost a stripe fails.
@@ -42,7 +44,7 @@ func TestDrainNamesAnOldVersionThatCannotMove(t *testing.T) {
 			})
 			return err
 		})
-		require.ErrorIs(t, err, rebalance.ErrStalled)
+		knownbugtest.ExpectSymptom(t, "old-version-stalls-drain", errors.Is(err, rebalance.ErrStalled), "the drain returned the error %v", err)
 		require.Equal(t, []rebalance.BlockedVersion{{Path: path, Version: 1}}, report.BlockedVersions)
 		require.Contains(t, report.LastError, `version 1 of "`+path)
 

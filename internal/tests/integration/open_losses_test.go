@@ -1,0 +1,172 @@
+package integration
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/protocol"
+	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
+	"github.com/wayward-custody/sharevault/internal/server/status"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
+)
+
+// The fourth primary group is down during the put, so only the other three have its record.
+func TestRollbackOfThreeGroupsReturnsAnOlderVersion(t *testing.T) {
+	runCluster(t, clusterOptions{hasHandoffSite: true}, func(t *testing.T, c *cluster) {
+		secrets := c.createSecrets("accounts", 1, smallSecretSize)
+		path := secrets.listPaths()[0]
+		c.waitUntilSettled(secrets)
+		primaries := c.getLayout(path).Primaries
+		restored := slices.Concat(listSiteNodes(int(primaries[0])), listSiteNodes(int(primaries[1])), listSiteNodes(int(primaries[2])))
+		rollBackDisks := c.copyDisks(restored...)
+		c.killNodes(listSiteNodes(int(primaries[3]))...)
+		c.writeSecrets(c.client, secretSet{path: generateValue(smallSecretSize)})
+
+		rollBackDisks()
+		c.startNodes(slices.Concat(restored, listSiteNodes(int(primaries[3])))...)
+		c.waitUntilServing()
+		secret, err := c.openClient("").Get(t.Context(), path)
+		knownbugtest.ExpectSymptom(t, "three-rolled-back-groups-lose-write", err == nil && bytes.Equal(secret.Value, secrets[path]),
+			"after an acknowledged second put, Get returned version %d and the error %v", secret.Version, err)
+	})
+}
+
+func TestDeltasThatAreNoSharingOfZeroDestroyASecret(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets, session := c.createSecrets("accounts", 1, smallSecretSize), c.openOperatorSession()
+		path := secrets.listPaths()[0]
+		c.waitUntilSettled(secrets)
+		c.refreshPath(session.GetDealer(), path)
+		c.verifySecrets(c.client, secrets)
+		c.waitUntilSettled(secrets)
+
+		previous, dealer := c.readValues(secrets)[path], session.GetDealer()
+		dealer.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+			if deal, isDeal := request.(*refresh.DealRequest); isDeal {
+				// One constant in every share is a sharing of that constant.
+				altered, header := *deal, deal.Header
+				altered.Delta = bytes.Clone(deal.Delta)
+				altered.Delta[0] ^= 1
+				altered.DeltaDigest = sharing.HashItem(header.WriteID, int(header.Stripe), header.Slot, altered.Delta)
+				request = &altered
+			}
+			return session.GetDealer().Call(ctx, node, request, reply)
+		}
+		c.refreshPath(dealer, path)
+		waitUntil(t, "the previous items are erased", func() error {
+			if items := c.readDisks(c.listNodes()...).items[previous.WriteID]; len(items) > 0 {
+				return fmt.Errorf("%d items remain", len(items))
+			}
+			return nil
+		})
+		_, err := c.client.Get(t.Context(), path)
+		knownbugtest.ExpectSymptom(t, "dishonest-dealer-destroys-secret", err != nil, "after a successful refresh, Get returned the error %v", err)
+	})
+}
+
+func TestReaderBelievesADeletionThatTwoLiarsOfOneGroupForge(t *testing.T) {
+	runCluster(t, clusterOptions{hasProxies: true}, func(t *testing.T, c *cluster) {
+		defer c.endInterception()
+		s := c.createTargetSecret("accounts", func(layout *placement.Layout) bool {
+			stripe, _ := layout.FindStripe(0)
+			members := layout.Positions[stripe].GetShareMembers()
+			return members.Contains(liarMember) && members.Contains(liarMember+1)
+		})
+		forged := s.forgeDeletion()
+		var liars atomic.Uint32
+		falsifyReplies(s, func(e *exchange, reply *register.ReadReply) {
+			if placement.MemberSet(liars.Load()).Contains(e.receiver.Member) {
+				reply.Floor, reply.CommittedBallot, reply.Committed, reply.Accepted = forged.Ballot, forged.Ballot, forged.State.Value, nil
+			}
+		}, protocol.TypeRead)
+		// The reader cannot form a quorum without group 0.
+		c.killNodes(append(listSiteNodes(2), listSiteNodes(3)...)...)
+		liars.Store(uint32(placement.MemberSet(0).Add(liarMember)))
+		s.verifyRead(c.client)
+
+		liars.Store(uint32(placement.MemberSet(0).Add(liarMember).Add(liarMember + 1)))
+		_, err := c.client.Get(t.Context(), s.path)
+		_, isDeleted := errors.AsType[*client.DeletedError](err)
+		knownbugtest.ExpectSymptom(t, "two-liars-in-a-group-delete-secrets", isDeleted, "Get returned the error %v", err)
+	})
+}
+
+func TestReaderObtainsTheSharesOfASoftDeletedSecret(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets := c.createSecrets("app", 1, smallSecretSize)
+		path := secrets.listPaths()[0]
+		c.waitUntilSettled(secrets)
+		request := &register.ReadRequest{Key: c.clusterMap.HashPath(path), Path: path, WriteID: c.readValues(secrets)[path].WriteID}
+		c.applyAction(c.client, client.ActionDelete, secrets)
+		time.Sleep(5 * time.Second)
+		pool, shareCount := c.openPeerPool(c.createRestrictedPeer("read:app")), 0
+		for _, node := range c.listNodes() {
+			var reply register.ReadReply
+			c.callForReply(pool, node, request, &reply)
+			require.NotZero(t, reply.Committed.DeletedAt)
+			shareCount += len(reply.Shares)
+		}
+		knownbugtest.ExpectSymptom(t, "modified-reader-gets-deleted-shares", shareCount >= placement.ShareThreshold, "the nodes gave %d shares", shareCount)
+	})
+}
+
+func TestTwoRestartedSitesWaitForASiteThatIsDown(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets, restarted := c.createSecrets("accounts", 1, smallSecretSize), append(listSiteNodes(0), listSiteNodes(1)...)
+		c.waitUntilSettled(secrets)
+		c.killNodes(append(listSiteNodes(2), restarted...)...)
+		c.startNodes(restarted...)
+		c.waitForRemedy("`sharevault node force-recovery --without-group 2`", 0, 1)
+		_, err := c.openClient("").Get(t.Context(), secrets.listPaths()[0])
+		knownbugtest.ExpectSymptom(t, "restarted-sites-wait-for-a-down-site", errors.Is(err, client.ErrUnavailable),
+			"with 12 intact shares on running nodes, Get returned the error %v", err)
+
+		c.startNodes(listSiteNodes(2)...)
+		c.verifySecrets(c.client, secrets)
+	})
+}
+
+func TestPurgedPathKeepsItsRecords(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets := c.createSecrets("accounts", 1, smallSecretSize)
+		c.applyAction(c.client, client.ActionPurge, secrets)
+		time.Sleep(30 * time.Second)
+		s, recordCount := &targetSecret{cluster: c, clientPool: c.openPool(getTestPeer(identity.RoleClient))}, 0
+		for _, node := range c.listNodes() {
+			if s.readRecord(node, secrets.listPaths()[0]).Committed.DeletedAt != 0 {
+				recordCount++
+			}
+		}
+		knownbugtest.ExpectSymptom(t, "destroyed-paths-keep-their-records", recordCount == len(c.listNodes()), "%d nodes keep a record", recordCount)
+	})
+}
+
+func TestStatusCountsRetainedVersionsAsSecrets(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		const secretCount = 20
+		secrets := c.createRetainingPaths(secretCount)
+		c.writeSecrets(c.client, secrets)
+		c.writeSecrets(c.client, secrets)
+		time.Sleep(5 * time.Second)
+		report := c.waitForReport("the secrets are counted", func(report *status.Report) bool {
+			report.Summarize(time.Now())
+			return report.IsHealthy && report.SecretCount != nil
+		})
+		knownbugtest.ExpectSymptom(t, "status-miscounts", *report.SecretCount > secretCount*6/5,
+			"status counts %d of %d secrets", *report.SecretCount, secretCount)
+	})
+}
