@@ -2,7 +2,7 @@
 
 **Found by** a model, by reading the code.
 
-**Symptom.** It stays in force until its time has passed.
+**Symptom.** If a site with a fast clock stored it before the upgrade, it outranks each later change whose read missed or rejected it. A lower `max_versions` then evicts retained versions.
 
 **Cause.** Its version is its writer's clock. [The fix](fast-site-clock-overrides-mount-change.md) dates only new entries.
 
