@@ -181,11 +181,9 @@ func selectDueBuckets(
 }
 
 // checkHoldings learns the commits that this member has missed for the items of key ranges that its group does not keep.
+// It does not wait for the catch-up, which may last as long as the outage: like a notice, a witnessed commit is no vote.
 func (s *Scheduler) checkHoldings(ctx context.Context, _ *groupState) {
 	a := s.agent
-	if !a.Replica.IsReady() {
-		return
-	}
 	indexes, keys := a.Replica.ListForeignHoldings()
 	var due []replica.Bucket
 	due, s.differenceAges = selectDueBuckets(a.compareHandoffs(ctx, indexes), s.differenceAges)

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/testbed/history"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
+)
+
+// restartHandoffGroup stops the handoff group of a put, and starts 6 homes again, which are too few to catch up.
+// It returns the number of the put's items a minute later, and a function that counts them after a start of all.
+func restartHandoffGroup(t *testing.T, beforeCrash, afterCrash func(*handoffScenario)) (itemCount int, completeRestart func() int) {
+	t.Helper()
+	w, layout := startPolledWorld()
+	t.Cleanup(w.stopTasks)
+	s := &handoffScenario{client: &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}, t: t, path: w.paths[0]}
+	w.cutOffGroup(layout.Primaries[3])
+	w.runFor(2 * time.Second)
+	s.runWrite(history.Put)
+	value := s.path.chosen.State.Value
+	w.runFor(time.Minute)
+	beforeCrash(s)
+	holder := value.Locations[3].HandoffGroup
+	var machines []*machine
+	for _, member := range placement.GetPositions(layout.Key, holder) {
+		machines = append(machines, w.getMachine(placement.NodeID{Group: holder, Member: member}))
+		machines[len(machines)-1].crashNode()
+	}
+	afterCrash(s)
+	startMachines := func(started []*machine) int {
+		for _, m := range started {
+			m.startNode(false)
+		}
+		w.runFor(time.Minute)
+		require.NoError(t, w.checker.violation)
+		return w.countItems(value.WriteID)
+	}
+	itemCount = startMachines(machines[:placement.MinActiveMemberCount-1])
+	require.False(t, machines[0].life.replica.IsReady())
+	return itemCount, func() int { return startMachines(machines[placement.MinActiveMemberCount-1:]) }
+}
+
+func skipStep(*handoffScenario) {}
+
+func TestHandoffGroupErasesBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	itemCount, _ := restartHandoffGroup(t, skipStep, func(s *handoffScenario) { s.runWrite(history.Destroy) })
+	require.Equal(t, 1, itemCount, "only the home that stays down keeps its item")
+
+	itemCount, _ = restartHandoffGroup(t, skipStep, skipStep)
+	require.Equal(t, placement.StripeCount*placement.SlotsPerStripe, itemCount, "items of a write that has not ended")
+}
+
+// The group stops between the commit of a destroy and the erasure. Only the scan after a catch-up finds those items.
+func TestInterruptedErasureWaitsForTheCatchUp(t *testing.T) {
+	t.Parallel()
+	itemCount, completeRestart := restartHandoffGroup(t, func(s *handoffScenario) {
+		s.runWrite(history.Destroy)
+		s.world.runFor(1500 * time.Millisecond)
+	}, skipStep)
+	knownbugtest.ExpectSymptom(t, "interrupted-erasure-waits-for-the-catch-up", itemCount > 1, "%d items remain", itemCount)
+	require.Zero(t, completeRestart())
+}
