@@ -2,7 +2,9 @@ package replica
 
 import (
 	"errors"
+	"maps"
 	"math/bits"
+	"sync"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -15,7 +17,37 @@ const (
 	departureInterval = time.Second
 	// maxDepartureDelay is the longest of those delays, in units of departureInterval.
 	maxDepartureDelay = 32
+	// destroyRetryTime is how long the departures of a key have no backoff after a destroy. It exceeds
+	// departureInterval, because an attempt that has read the earlier state may be in progress.
+	destroyRetryTime = 3 * departureInterval
 )
+
+// recentDestroys holds the time of each recent destroy of a key that may have a departure.
+type recentDestroys struct {
+	mutex sync.Mutex
+	times map[placement.KeyID]time.Duration
+}
+
+func (d *recentDestroys) addKey(key placement.KeyID, now time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.times == nil {
+		d.times = map[placement.KeyID]time.Duration{}
+	}
+	d.times[key] = now
+}
+
+// takeKeys returns all entries, and forgets those before limit.
+func (d *recentDestroys) takeKeys(limit time.Duration) map[placement.KeyID]time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	taken := maps.Clone(d.times)
+	maps.DeleteFunc(d.times, func(_ placement.KeyID, destroyedAt time.Duration) bool { return destroyedAt < limit })
+	if len(d.times) == 0 {
+		d.times = nil
+	}
+	return taken
+}
 
 // Departure is an item of a committed write whose stripe, by the committed state, has left this
 // group. The state does not prove that the copy exists, so the item stays until [Replica.FinishDeparture].
@@ -38,14 +70,16 @@ func (r *Replica) addDeparture(key placement.KeyID, writeID sharing.WriteID, ver
 	r.departed.addWrite(retiredWrite{key: key, writeID: writeID, version: version, retiredAt: r.GetTime()})
 }
 
-// TakeDepartures returns the departures that are due for an attempt, with exponential backoff.
+// TakeDepartures returns the departures that are due for an attempt, with an exponential backoff that a destroy interrupts.
 // The caller must pass each to [Replica.FinishDeparture], unless [Replica.CancelRestoredDeparture] ends it.
 func (r *Replica) TakeDepartures() (departures []Departure) {
+	destroyed := r.destroys.takeKeys(r.GetTime() - destroyRetryTime)
 	for _, write := range r.departed.takeWritesBefore(r.GetTime() - departureInterval) {
 		departure := Departure{
 			WriteName: sharing.WriteName{Key: write.key, WriteID: write.writeID}, Version: write.version, Age: write.age + 1,
 		}
-		if bits.OnesCount(uint(departure.Age)) == 1 || departure.Age%maxDepartureDelay == 0 {
+		_, isDestroyed := destroyed[write.key]
+		if isDestroyed || bits.OnesCount(uint(departure.Age)) == 1 || departure.Age%maxDepartureDelay == 0 {
 			departures = append(departures, departure)
 		} else {
 			r.FinishDeparture(departure, false)

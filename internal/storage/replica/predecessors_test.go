@@ -81,3 +81,31 @@ func TestRestoredPredecessorIsNotErased(t *testing.T) {
 		require.False(t, f.HasItem(restored.State.WriteID), "hasSuccessorItem is %t", hasSuccessorItem)
 	}
 }
+
+func TestDestroyInterruptsTheBackoffOfADeparture(t *testing.T) {
+	f := newSummaryFixture(t)
+	countAttempts := func(intervalCount int) (attemptCount int) {
+		for range intervalCount {
+			f.now += 1001 * time.Millisecond
+			for _, departure := range f.TakeDepartures() {
+				f.FinishDeparture(departure, false)
+				attemptCount++
+			}
+		}
+		return attemptCount
+	}
+	f.commitVersion("a", 1)
+	f.addItem("a", 1, 1)
+	f.commitVersion("a", 2)
+	require.Equal(t, 6, countAttempts(32))
+	require.Zero(t, countAttempts(2))
+
+	record, err := f.GetRecord(f.Map.HashPath("a"))
+	require.NoError(t, err)
+	record.Committed.Ballot.Time++
+	record.Committed.State.DestroyedVersion = 1
+	require.NoError(t, f.MergeRecord(&record))
+	require.Equal(t, 1, countAttempts(1), "attempts right after the destroy")
+	countAttempts(3)
+	require.Zero(t, countAttempts(20), "attempts once the backoff applies again")
+}

@@ -111,6 +111,7 @@ type Replica struct {
 	initialItems *itemSums
 	retired      retirementQueue
 	departed     retirementQueue
+	destroys     recentDestroys
 }
 
 // keyRange guards the records of one key range.

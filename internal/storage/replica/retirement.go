@@ -29,6 +29,9 @@ func (r *Replica) retireItems(state *keyState, previous *register.State) {
 	if hasDestroy && previous.Version > 1 {
 		r.retired.addWrite(retiredWrite{key: state.key, retiredAt: r.GetTime(), isDestroy: true})
 	}
+	if hasDestroy && r.ranges[state.key.GetRange()].hasException(state.key) {
+		r.destroys.addKey(state.key, r.GetTime())
+	}
 	// A refresh answers the deaths of holders, and a destroy asks for erasure. A put does neither.
 	isPut := current.HasSecret() && current.Version == previous.Version+1 && current.RefreshedAt == 0 && !hasDestroy
 	for value := range previous.AllWrites() {
