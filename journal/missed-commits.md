@@ -30,6 +30,6 @@ The family of seeds from 300,000 in each hundred million cuts off one of 5 sites
 
 **Wrong guess: two seeds were a livelock of fast timers.** 301124 and 301158 chose nothing for 3 minutes, also with one worker, and at the normal clock rate. The simulation stored certificates under another ID than its signatures named, so no promise carried one. Proposals that single voters had accepted stayed unproved, and with a site down the rest were no quorum. Production has the same stall, by reading, only if the key that signed those proposals is no longer valid.
 
-**A late return.** In 5 of 450 seeds before that correction, each member of a handoff group had learned another ballot from the reply to its own fence, and the owner none. No two were witnesses, so the stripe did not return within 3 minutes. With certificates, the 300 seeds that had 3 of them pass. By reading, the reply to a fence carries no certificate, so a member that has no other can still wait for the rescan, which passes on the ownership. Each holder checks its own erasures meanwhile.
+**A late return.** In 5 of 450 seeds before that correction, each member of a handoff group had learned another ballot from the reply to its own fence, and the owner none. No two were witnesses, so the stripe did not return within 3 minutes. With certificates, the 300 seeds that had 3 of them pass. The reply to a fence carries no certificate, so seed 100301084 still failed, until [a later fix](bugs/unlearned-handoff-returns-late.md).
 
 **Wrong guess: each scripted eviction or refresh shows the bug.** If the successor is handed off to the same group, its undecided items already make that group ask. Only an eviction by a put without that handoff fails without the check.

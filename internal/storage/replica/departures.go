@@ -2,9 +2,7 @@ package replica
 
 import (
 	"errors"
-	"maps"
 	"math/bits"
-	"sync"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -21,33 +19,6 @@ const (
 	// departureInterval, because an attempt that has read the earlier state may be in progress.
 	destroyRetryTime = 3 * departureInterval
 )
-
-// recentDestroys holds the time of each recent destroy of a key that may have a departure.
-type recentDestroys struct {
-	mutex sync.Mutex
-	times map[placement.KeyID]time.Duration
-}
-
-func (d *recentDestroys) addKey(key placement.KeyID, now time.Duration) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.times == nil {
-		d.times = map[placement.KeyID]time.Duration{}
-	}
-	d.times[key] = now
-}
-
-// takeKeys returns all entries, and forgets those before limit.
-func (d *recentDestroys) takeKeys(limit time.Duration) map[placement.KeyID]time.Duration {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	taken := maps.Clone(d.times)
-	maps.DeleteFunc(d.times, func(_ placement.KeyID, destroyedAt time.Duration) bool { return destroyedAt < limit })
-	if len(d.times) == 0 {
-		d.times = nil
-	}
-	return taken
-}
 
 // Departure is an item of a committed write whose stripe, by the committed state, has left this
 // group. The state does not prove that the copy exists, so the item stays until [Replica.FinishDeparture].

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -67,11 +69,16 @@ func (r *Replica) HasHandedOffStripe(key placement.KeyID) bool {
 	return slices.ContainsFunc(r.ListStripes(key), func(stripe Stripe) bool { return stripe.IsHandoff })
 }
 
+// lateCommitCheckTime exceeds the time in which the holders of an abandoned item ask for their fences. Each learns
+// only the ballot of its own, but the members without an item need two witnesses of one ballot.
+const lateCommitCheckTime = 30 * time.Second
+
 // ListForeignHoldings covers the key ranges that this group does not keep, and whose records it therefore does not
 // synchronize. It returns those with a stripe that is handed off to this group, and their keys with an abandoned
-// item, both in ascending order. It reads no disk.
+// item, now or within lateCommitCheckTime before the previous call, both in ascending order. It reads no disk.
 func (r *Replica) ListForeignHoldings() (indexes []placement.RangeIndex, abandonedKeys []placement.KeyID) {
 	clusterMap, now := r.Map.Get(), r.GetTime()
+	abandonedKeys = slices.Collect(maps.Keys(r.lateCommits.takeKeys(now - lateCommitCheckTime)))
 	for index := range placement.RangeIndex(len(clusterMap.Ranges)) {
 		if clusterMap.KeepsRange(r.Self.Group, index) {
 			continue
@@ -89,5 +96,5 @@ func (r *Replica) ListForeignHoldings() (indexes []placement.RangeIndex, abandon
 		keys.mutex.Unlock()
 	}
 	slices.SortFunc(abandonedKeys, func(a, b placement.KeyID) int { return bytes.Compare(a[:], b[:]) })
-	return indexes, abandonedKeys
+	return indexes, slices.Compact(abandonedKeys)
 }

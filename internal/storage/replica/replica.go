@@ -111,7 +111,9 @@ type Replica struct {
 	initialItems *itemSums
 	retired      retirementQueue
 	departed     retirementQueue
-	destroys     recentDestroys
+	// destroys has the destroyed keys that may have a departure, and lateCommits the keys outside the group's ranges
+	// whose commit has found an abandoned item.
+	destroys, lateCommits recentKeys
 }
 
 // keyRange guards the records of one key range.

@@ -43,6 +43,9 @@ func (r *Replica) retireItems(state *keyState, previous *register.State) {
 			r.addDeparture(state.key, value.WriteID, value.Version)
 		}
 	}
+	if len(state.undecided) > 0 && state.getAbandonedBirth(r.GetTime()) != 0 && !r.Map.Get().KeepsRange(r.Self.Group, state.key.GetRange()) {
+		r.lateCommits.addKey(state.key, r.GetTime())
+	}
 	undecided := state.undecided
 	state.undecided = undecided[:0]
 	for _, item := range undecided {
