@@ -50,6 +50,7 @@ var mutations = []struct {
 	{"refresh a superseded write", []replacement{
 		{"core/register/command.go", "!s.HasWrite(command.PreviousWriteID)", "!s.HasSecret()"},
 		{"core/register/history.go", "if value.WriteID == writeID {\n\t\t\tupdate", "if true {\n\t\t\tupdate"},
+		{"core/register/predecessors.go", "addSource(s.FindWrite(command.PreviousWriteID))", "addSource(&s.Value)"},
 	}, errDivergentState},
 	{"commit a refresh without all items", []replacement{{"redundancy/refresh/dealer.go", "_, err = d.sendDeltas(", "_, _ = d.sendDeltas("}}, errNotDurable},
 	{"map change: vote before inheriting", []replacement{{"storage/replica/role.go", "> r.inheritedVersion.Load()\n", "> 1<<60\n"}}, errStaleQuorum},
