@@ -11,6 +11,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 ## Reads and writes
 
 - [The register](register.md)
+- [Unfinished writes that lose their items](lost-writes.md)
+- [Which groups hold a write](holders-of-a-write.md)
 - [One revision for each path, and the times of a put](revision.md)
 - [Shamir shares against encrypt-then-disperse](dispersal.md)
 - [Compact items](compact-items.md)

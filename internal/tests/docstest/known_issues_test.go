@@ -10,8 +10,9 @@ import (
 )
 
 var (
-	functionPattern = regexp.MustCompile(`(?ms)^func (\w+)\([^\n]*\{$.*?^}$`)
-	issueRowPattern = regexp.MustCompile(`^\|(Lost data|Wrong answer|Security|Does not heal|Availability|False status|Other)` +
+	issueTitlePattern = regexp.MustCompile(`(?m)^\|[^|]+\|(\[[^]]+\])\(\.\./(journal/bugs/[^)]+)\)`)
+	functionPattern   = regexp.MustCompile(`(?ms)^func (\w+)\([^\n]*\{$.*?^}$`)
+	issueRowPattern   = regexp.MustCompile(`^\|(Lost data|Wrong answer|Security|Does not heal|Availability|False status|Other)` +
 		`\|\[[^]]{1,100}\]\(\.\./journal/bugs/[^)]+\.md\)\. [^|]+\|[^|]+\|\n$`)
 )
 
@@ -33,6 +34,17 @@ func TestReadmeCountsTheKnownIssues(t *testing.T) {
 	issueCount := strings.Count(knownIssues, "\n|") - 2*strings.Count(knownIssues, "\n|-")
 	countLink := fmt.Sprintf("[%d open bugs](docs/known-issues.md)", issueCount)
 	assert.True(t, strings.Contains(readme, countLink), "README.md lacks %s", countLink)
+}
+
+func TestReadmeListsEachKnownIssue(t *testing.T) {
+	manual := ReadManual(t)
+	titles := issueTitlePattern.FindAllStringSubmatch(manual["docs/known-issues.md"], -1)
+	assert.NotEmpty(t, titles)
+	for _, title := range titles {
+		assert.Contains(t, manual["README.md"], fmt.Sprintf("\n- %s(%s)\n", title[1], title[2]))
+	}
+	_, section, _ := strings.Cut(manual["README.md"], "\n## Known issues\n")
+	assert.Equal(t, len(titles), strings.Count(section, "](journal/bugs/"), "README.md lists a bug that is not open")
 }
 
 func TestEachKnownIssueHasAClassATitleAndAJournalFile(t *testing.T) {
