@@ -11,3 +11,5 @@
 **Cost.** Up to 4 more queries for each such key and member.
 
 **Test.** `sim.TestHandoffReturnsAlthoughEachHolderLearnedAnotherBallot`. One of its four phases failed without the fix.
+
+**A masked mutation.** With those queries, the search over seeds did not catch "compare no handoff" within 2 minutes. A directed test now catches it.

@@ -31,6 +31,7 @@ func restartHandoffGroup(t *testing.T, beforeCrash, afterCrash func(*handoffScen
 		machines[len(machines)-1].crashNode()
 	}
 	afterCrash(s)
+	w.runFor(10 * time.Second) // No commit notice is in flight at the start.
 	startMachines := func(started []*machine) int {
 		for _, m := range started {
 			m.startNode(false)

@@ -144,6 +144,7 @@ var directedTests = map[string]directedTest{
 	"liar: believe each item report":              {"core/register", "TestReportOfOneMemberEndsNoPredecessor"},
 	"lost group: count it as a donor":             {"redundancy/catchup", "TestRemovedGroupIsNoDonorOfAnInheritance"},
 	"region: recover from any partner":            {"redundancy/catchup", "TestGroupOfAPairWaitsForItsPartner"},
+	"lost notice: compare no handoff":             {"tests/sim", "TestHandoffGroupErasesBeforeItHasCaughtUp"},
 	"history: commit a lost refresh by a ballot":  {"tests/sim", "TestLostRefreshKeepsItsVersionAndBlocksNoWrite"},
 	"history: learn the commit of a lost refresh": {"tests/sim", "TestLostRefreshKeepsItsVersionAndBlocksNoWrite"},
 }
