@@ -4,7 +4,7 @@ Model testers wrote these scripts. Neither the build nor the tests use them, and
 
 |Directory|Content|
 |-|-|
-|`finds/`|The scripts of open bugs. Commit 4434d3a has those of the fixed ones|
+|`finds/`|The scripts of open bugs, and of those found since 9494dd22. Commit 4434d3a has those of earlier fixes. Equal harness files are links to one copy|
 |`adapted/`|Earlier scripts and the history checker, adapted to [changed interfaces](../bug-script-runs.md#adapted-copies); and two scripts for disk faults|
 |`adapted/status-501.patch`|Makes the scripts and checkers that test for HTTP status 424 test for 501. Apply it with `patch -p1` to a copy of the directory that holds `bugs/` and `harnesses/`|
 |`versions-timing/`|Times the operations on [retained versions](../rollback.md) through each interface|
@@ -14,4 +14,4 @@ Model testers wrote these scripts. Neither the build nor the tests use them, and
 |`move-reads.pml`|The Spin model of a [rejected design](../bugs/region-outage-during-move-stops-reads.md)|
 |`suspension/`|Spin models of [region failover](../region-failover.md)|
 
-Run `SOURCE_DIRECTORY=$PWD journal/_scripts/finds/NAME/run.sh BINARY` from the project's root. Exit code 0 means right behaviour, 1 the bug, and 2 a failed set-up. `CONTROL=1` omits the trigger of a find. Some scripts need root, and one needs the program of 669c360 in `RELEASED_BINARY`.
+Run `SOURCE_DIRECTORY=$PWD journal/_scripts/finds/NAME/run.sh BINARY` from the project's root. Exit code 0 means right behaviour, 1 the bug, and 2 a failed set-up. `CONTROL=1` omits the trigger of a find. Some scripts need root, and some need the program of the release that their README names in `RELEASED_BINARY`.
