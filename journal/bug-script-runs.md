@@ -59,3 +59,15 @@ The cause of the 3 refusals is not established. The script discards the errors o
 |`lost-put-over-deleted-secret-blocks-listing`, `lost-refresh-blocks-readable-secret`|Showed their bugs, which were open|
 |`k22-full-cluster-refuses-deletes`|Compact items no longer filled the disks. With 8 times the limit on puts, it passed on the later commit|
 |`bad-sector-is-repaired`|Exited with 1 in 2 of 2 runs. It reads a counter that the node's last restart resets. In the traced run, the node rebuilt all its items, deleted the failing segment, and was healthy. It was [adapted later](bugs/k78-restored-tests.md#adapted-scripts)|
+
+## The 104 older scripts at b74f989c
+
+They ran once, 12 at a time on 32 saturated cores, with the patch for status 501. 98 passed.
+
+|Script|Result|
+|-|-|
+|`starved-nodes-spend-redundancy`|Shows its open bug|
+|`interrupted-install-leaves-removed-unit-running`|Its set-up failed, because `install-host` had begun to need `sed`. It passes without that call|
+|`pruning-restarts-reshipped-segment-forever`|Its set-up failed: 5,839 of 7,000 writes were sent in time, and none failed|
+|`overload-status-acknowledges-write-in-old-go-client`, `refused-downgrade-breaks-audit`|Their set-up failed, because it downloads Go modules and the run had no network|
+|`unfinished-write-blocks-whole-export`|Still running when this was written|

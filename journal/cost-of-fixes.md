@@ -79,3 +79,26 @@ The command was `scripts/rack-loss-benchmark BINARY DIRECTORY 100000 kill:4800:0
 Each commit ran with its own load generator and local-cluster CPU placement. Both became cheaper, so part of the gain is the testbed's. A run this short sees no deferred erasure of overwritten items.
 
 Earlier, 4434d3a against fede791 had a write p99 in repair of 542, 576, 513 against 786, 764, 529 ms. A later breakdown by phase put the tail in stores that wait for late homes, not in the quorum of 8 (inferred, not ablated).
+
+## Revisions, lost writes and the checks of tokens
+
+9494dd22 and b74f989c ran alternately on an idle guest with 32 AMD EPYC vCPUs: `scripts/rack-loss-benchmark BINARY DIRECTORY 100000 kill:4800:0 none:0:0`.
+
+|Measure|`9494dd22`|`b74f989c`|
+|-|-|-|
+|Read p99, quiet, ms|51.1, 48.9, 50.8|50.6, 49.5, 51.3|
+|**Read p99, in repair, ms**|**52.9, 50.8, 56.5**|**53.6, 53.2, 51.0**|
+|Write p99, in repair, ms|291, 291, 331|307, 297, 282|
+|Repair of about 26,000 items, s|7.9, 8.0, 7.9|7.7, 7.8, 7.8|
+|Failed requests in the rack's loss|0, 0, 0|0, 0, 0|
+|Closed loop, operations a second|13,251, 16,678, 14,584|14,969, 15,353, 15,096|
+|Failed requests in the closed loop|0, 0, 0|0, **6**, 0|
+|Wrong answers|0, 0, 0|0, 0, 0|
+|Steal time in the rack's loss, vCPU-seconds|3, 6, 12|4, 2, 1|
+
+No difference in latency or capacity exceeds the spread of the runs. Two observations are unexplained, and each was seen once:
+
+- In the closed loop with 6 failures, the slowest write reached its timeout of 5 s. The other five runs had none above 1.4 s.
+- With a site killed, a model tester counted 189 puts with status 503 on a build with f6cda976 and e91978c3, and 58 on one without them.
+
+Not measured: `PATCH` of metadata beside puts, restores, and the check of handoffs at full size.
