@@ -62,7 +62,7 @@ The cause of the 3 refusals is not established. The script discards the errors o
 
 ## The 104 older scripts at b74f989c
 
-They ran once, 12 at a time on 32 saturated cores, with the patch for status 501. 98 passed.
+They ran once, 12 at a time on 32 saturated cores, with the patch for status 501. 99 passed.
 
 |Script|Result|
 |-|-|
@@ -70,4 +70,3 @@ They ran once, 12 at a time on 32 saturated cores, with the patch for status 501
 |`interrupted-install-leaves-removed-unit-running`|Its set-up failed, because `install-host` had begun to need `sed`. It passes without that call|
 |`pruning-restarts-reshipped-segment-forever`|Its set-up failed: 5,839 of 7,000 writes were sent in time, and none failed|
 |`overload-status-acknowledges-write-in-old-go-client`, `refused-downgrade-breaks-audit`|Their set-up failed, because it downloads Go modules and the run had no network|
-|`unfinished-write-blocks-whole-export`|Still running when this was written|

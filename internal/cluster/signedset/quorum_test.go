@@ -3,6 +3,7 @@ package signedset_test
 import (
 	"fmt"
 	"math/bits"
+	"sync"
 	"testing"
 	"time"
 
@@ -137,4 +138,24 @@ func TestVotersLeaveRemovedSites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAddedSiteHasCaughtUpWhenItBecomesAVoter(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f fixture) {
+		require.NoError(t, f.writeContents(f.openOperator(0), createRevocation(0)))
+		f.IsolateSites(4)
+		f.InstallMap(signedsettest.CreateMap(1, 4, 1))
+		f.RestartNodes(f.CopyDisks(signedsettest.ListNodes(4)...))
+		operator := f.openOperator(2)
+		require.NoError(t, f.readEntries(operator))
+		var healing sync.WaitGroup
+		healing.Go(func() {
+			time.Sleep(time.Second)
+			f.IsolateSites()
+		})
+		require.NoError(t, operator.UpdateVoters(f.createContext()))
+		healing.Wait()
+		f.IsolateSites(0, 1)
+		require.NoError(t, f.writeContents(operator, createRevocation(1)))
+	})
 }

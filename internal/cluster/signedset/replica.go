@@ -209,6 +209,7 @@ func (r *Replica) UpdateVoters(ctx context.Context) error {
 		if err := r.runRound(ctx, probe); err != nil {
 			return err
 		}
+		r.awaitAddedVoters(ctx, latest.voters, planned.voters)
 		latest = planned
 	}
 	if latest.isComplete {
@@ -222,4 +223,19 @@ func (r *Replica) UpdateVoters(ctx context.Context) error {
 		return err
 	}
 	return r.WriteEntries(ctx, r.SignEntries(latest.createContent(versionComplete))...)
+}
+
+// awaitAddedVoters gives each group that only planned has the time to catch up while the previous voters answer.
+// After the loss of two of those, it could not, although it would count for their tolerance. A group that is down
+// catches up like any other that returns.
+func (r *Replica) awaitAddedVoters(ctx context.Context, previous, planned Voters) {
+	// The catch-up repeats its calls at most maxRetryDelay apart, and so does this round.
+	ctx, cancel := context.WithTimeout(ctx, 4*maxRetryDelay)
+	defer cancel()
+	_ = r.runRound(ctx, &round{extraVoters: planned, isFinished: func(o *round) bool {
+		return !slices.ContainsFunc(planned, func(voter Voter) bool {
+			isAdded := !slices.ContainsFunc(previous, func(other Voter) bool { return other.Group == voter.Group })
+			return isAdded && o.countCurrent(voter.Group) < WriteMemberCount
+		})
+	}})
 }
