@@ -148,8 +148,13 @@ func TestTermIsComparedWithSettledSums(t *testing.T) {
 		editTerm func(term *payload, earlier payload)
 		expected statuses
 	}{
-		"retransmission":      {func(*payload, payload) {}, proved},
-		"another payload":     {func(term *payload, _ payload) { term.SetPayload([]byte{1}) }, violated},
+		"retransmission": {func(*payload, payload) {}, proved},
+		"another payload": {func(term *payload, _ payload) {
+			// The state keeps only 8 bits of this digest, which one in 256 other payloads shares.
+			for original, content := term.Digest[0], byte(1); term.Digest[0] == original; content++ {
+				term.SetPayload([]byte{content})
+			}
+		}, violated},
 		"another coefficient": {func(term *payload, _ payload) { term.Coefficient++ }, violated},
 		"another item": {func(term *payload, _ payload) { term.Slot++ },
 			statuses{ClaimUniqueMasks: StatusViolated, ClaimOneSlotPerNode: StatusViolated}},
