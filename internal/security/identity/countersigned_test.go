@@ -105,7 +105,8 @@ func TestRenewalsContinueForYearsWithoutGrowing(t *testing.T) {
 			renewed, err := credentials.GetSnapshot().CertifyRenewal(credentials.GetSnapshot().Certificate)
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(f.certificateFile+RenewedSuffix, EncodeCertificate(renewed), 0o600))
-			sizes[len(renewed.Raw)] = true
+			// The encoding of a random serial number is a byte shorter in 1 of 256 certificates.
+			sizes[len(renewed.Raw)-renewed.SerialNumber.BitLen()/8] = true
 		}
 		require.Len(t, sizes, 1)
 		time.Sleep(DefaultLifetime + time.Second)
