@@ -26,6 +26,7 @@ type endpointFlags struct {
 	addresses         []string
 	mount             string
 	allowsPlaintext   bool
+	hasUnboundedDials bool
 	connectionWait    time.Duration
 	// These give the floor of clients outside a local cluster.
 	topologyFile, mapFile, siteName string
@@ -36,6 +37,7 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 	set := command.Flags()
 	set.BoolVar(&f.useHTTP, "http", false, "use the local cluster's gateways instead of the library")
 	set.BoolVar(&f.useHTTP2, "http2", false, "with --http or --address, use HTTP/2 instead of HTTP/1.1")
+	set.BoolVar(&f.hasUnboundedDials, "unbounded-dials", false, "dial for each HTTP request without an idle connection, as most clients do")
 	set.DurationVar(&f.connectionWait, "connection-wait", bench.DefaultConnectionWait,
 		"time after which an HTTP request without a connection fails unsent")
 	set.IntSliceVar(&f.sites, "sites", nil, "sites of the local cluster that have clients (default: all)")
@@ -45,6 +47,7 @@ func (f *endpointFlags) addFlags(command *cobra.Command) {
 	set.StringVar(&f.topologyFile, "topology", "", "round trips between the sites, for the floors of a deployed cluster or --address")
 	set.StringVar(&f.mapFile, "map", "", "cluster map, for --topology and --range-order")
 	set.StringVar(&f.siteName, "site", "", "name of the site of the client or the gateways, for --topology")
+	command.MarkFlagsMutuallyExclusive("unbounded-dials", "connection-wait")
 	command.MarkFlagsRequiredTogether("topology", "site")
 	command.MarkFlagsMutuallyExclusive("config", "address", "sites")
 	command.MarkFlagsMutuallyExclusive("config", "http")
@@ -78,7 +81,7 @@ func (f *endpointFlags) openEndpoints(ctx context.Context) (endpoints []bench.En
 	for _, address := range f.addresses {
 		store, err := bench.NewHTTPStore(bench.HTTPOptions{
 			Address: address, Mount: f.mount, Token: token, AuthorityFile: os.Getenv("VAULT_CACERT"),
-			AllowsPlaintext: f.allowsPlaintext, UsesHTTP2: f.useHTTP2, ConnectionWait: f.connectionWait,
+			AllowsPlaintext: f.allowsPlaintext, UsesHTTP2: f.useHTTP2, HasUnboundedDials: f.hasUnboundedDials, ConnectionWait: f.connectionWait,
 		})
 		if err != nil {
 			return endpoints, err
@@ -133,7 +136,7 @@ func (f *endpointFlags) openSiteEndpoints(ctx context.Context) (endpoints []benc
 		if f.useHTTP {
 			endpoint.Store, err = bench.NewHTTPStore(bench.HTTPOptions{
 				Address: cluster.GetGatewayURLs()[site], Mount: "secret", Token: cluster.GetToken(), AuthorityFile: cluster.GetAuthorityFile(),
-				UsesHTTP2: f.useHTTP2, ConnectionWait: f.connectionWait,
+				UsesHTTP2: f.useHTTP2, HasUnboundedDials: f.hasUnboundedDials, ConnectionWait: f.connectionWait,
 			})
 		} else {
 			endpoint.Store, err = openConnectedClient(ctx, cluster.GetSiteClientConfigFile(site))

@@ -44,6 +44,8 @@ type HTTPOptions struct {
 	// AllowsPlaintext permits an http address on another host.
 	AllowsPlaintext bool
 	UsesHTTP2       bool
+	// HasUnboundedDials starts a dial for each request that finds no idle connection, and ignores ConnectionWait.
+	HasUnboundedDials bool
 	// ConnectionWait is the time after which a request fails unsent; 0 means [DefaultConnectionWait].
 	ConnectionWait time.Duration
 }
@@ -96,8 +98,8 @@ func NewHTTPStore(options HTTPOptions) (*HTTPStore, error) {
 	}
 	dataPath := "/" + strings.TrimPrefix(address.JoinPath("v1", options.Mount, "data").EscapedPath(), "/")
 	options.ConnectionWait = cmp.Or(options.ConnectionWait, DefaultConnectionWait)
-	if options.UsesHTTP2 {
-		return &HTTPStore{newStreamPool(address, tlsConfig, options), dataPath}, nil
+	if options.UsesHTTP2 || options.HasUnboundedDials {
+		return &HTTPStore{newTransportSender(address, tlsConfig, options), dataPath}, nil
 	}
 	return &HTTPStore{newConnectionPool(address, tlsConfig, options), dataPath}, nil
 }

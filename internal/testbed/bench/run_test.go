@@ -218,11 +218,12 @@ func TestFaultReportCoversRepairWindow(t *testing.T) {
 }
 
 func TestRunThroughGateway(t *testing.T) {
-	t.Run("HTTP1", func(t *testing.T) { runThroughGateway(t, 1) })
-	t.Run("HTTP2", func(t *testing.T) { runThroughGateway(t, 2) })
+	t.Run("HTTP1", func(t *testing.T) { runThroughGateway(t, 1, false) })
+	t.Run("HTTP2", func(t *testing.T) { runThroughGateway(t, 2, false) })
+	t.Run("UnboundedDials", func(t *testing.T) { runThroughGateway(t, 1, true) })
 }
 
-func runThroughGateway(t *testing.T, httpVersion int) {
+func runThroughGateway(t *testing.T, httpVersion int, hasUnboundedDials bool) {
 	// After a stall, the open loop can have all of its roughly 300 requests in progress.
 	const maxConcurrentRequestCount = 1000
 	tokens := gatewaytest.Tokens{"token": {Name: "bench", Rights: access.GetFullRights()}}
@@ -242,7 +243,7 @@ func runThroughGateway(t *testing.T, httpVersion int) {
 	}
 	store, err := NewHTTPStore(HTTPOptions{
 		Address: server.URL, Mount: "secret", Token: "token", AuthorityFile: authorityFile, UsesHTTP2: httpVersion == 2,
-		ConnectionWait: time.Minute,
+		ConnectionWait: time.Minute, HasUnboundedDials: hasUnboundedDials,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -12,29 +13,35 @@ import (
 	"time"
 )
 
-// streamPool sends HTTP/2 requests through [http.Transport], as Vault's Go client does.
-type streamPool struct {
+// transportSender sends requests through [http.Transport], as Vault's Go client does.
+type transportSender struct {
 	origin         string
 	headers        http.Header
 	transport      *http.Transport
 	connectionWait time.Duration
 }
 
-func newStreamPool(address *url.URL, tlsConfig *tls.Config, options HTTPOptions) *streamPool {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &streamPool{
+func newTransportSender(address *url.URL, tlsConfig *tls.Config, options HTTPOptions) *transportSender {
+	sender := &transportSender{
 		origin: address.Scheme + "://" + address.Host, headers: http.Header{"X-Vault-Token": {options.Token}},
 		connectionWait: options.ConnectionWait,
 		transport: &http.Transport{
-			TLSClientConfig: tlsConfig, Protocols: protocols, MaxConnsPerHost: maxDialCount, DisableCompression: true,
+			TLSClientConfig: tlsConfig, Protocols: new(http.Protocols), MaxConnsPerHost: maxDialCount, DisableCompression: true,
 		},
 	}
+	sender.transport.Protocols.SetHTTP1(!options.UsesHTTP2)
+	sender.transport.Protocols.SetHTTP2(options.UsesHTTP2)
+	sender.transport.Protocols.SetUnencryptedHTTP2(options.UsesHTTP2)
+	if options.HasUnboundedDials {
+		// Like a default transport, it resumes no TLS session and waits for a connection until the request's timeout.
+		tlsConfig.ClientSessionCache, sender.connectionWait = nil, math.MaxInt64
+		sender.transport.MaxConnsPerHost, sender.transport.MaxIdleConnsPerHost = 0, math.MaxInt
+	}
+	return sender
 }
 
 // sendRequest resends only a request that the server has not processed.
-func (p *streamPool) sendRequest(ctx context.Context, method, target string, body []byte) (httpResult, error) {
+func (p *transportSender) sendRequest(ctx context.Context, method, target string, body []byte) (httpResult, error) {
 	var connectedAt atomic.Pointer[time.Time]
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -63,4 +70,4 @@ func (p *streamPool) sendRequest(ctx context.Context, method, target string, bod
 	return readResult(response, *connectedAt.Load())
 }
 
-func (p *streamPool) closeIdleConnections() { p.transport.CloseIdleConnections() }
+func (p *transportSender) closeIdleConnections() { p.transport.CloseIdleConnections() }
