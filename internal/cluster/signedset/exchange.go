@@ -15,6 +15,9 @@ const (
 	callTimeout = 5 * time.Second
 	// fetchWaitTimeout bounds the wait for another fetch, which a lying node can stall.
 	fetchWaitTimeout = time.Second
+	// maxWitnessAge is the time after its latest reply for which a node is a witness. It exceeds the interval
+	// between two replies in a round, and between the two replies of a pull.
+	maxWitnessAge = 2 * callTimeout
 	// maxUnconfirmedSize bounds the memory that one lying node can occupy.
 	maxUnconfirmedSize = 128 << 20
 )
@@ -34,7 +37,14 @@ type peerState struct {
 	unconfirmedSize int
 	// unconfirmedLife is the life of the node that has reported unconfirmed.
 	unconfirmedLife uint64
+	// repliedAt is the time of the latest reply in unconfirmedLife.
+	repliedAt time.Time
 }
+
+// isWitness reports whether the entries in p.unconfirmed can confirm those of another member.
+// Invariant: two witnesses have replied within maxWitnessAge of each other. A replica need not have received a
+// reply from the replacement of a lying node, so two successive liars would otherwise confirm each other.
+func (p *peerState) isWitness() bool { return time.Since(p.repliedAt) <= maxWitnessAge }
 
 func (p *peerState) removeUnconfirmed(entry *parsedEntry) {
 	delete(p.unconfirmed, entry.id)
@@ -200,6 +210,16 @@ func (r *Replica) receiveEntries(node placement.NodeID, reply *Reply) error {
 		clear(peer.unconfirmed)
 		peer.unconfirmedSize, peer.unconfirmedLife = 0, reply.cursor.Life
 	}
+	if !peer.isWitness() {
+		// Another member may have reported these entries meanwhile.
+		for _, entry := range peer.unconfirmed {
+			if r.hasOtherWitnessLocked(node, entry.id) {
+				r.addEntry(entry)
+				peer.removeUnconfirmed(entry)
+			}
+		}
+	}
+	peer.repliedAt = time.Now()
 	for _, entry := range verified {
 		switch {
 		case r.isSignerValid(entry.signer) || r.hasOtherWitnessLocked(node, entry.id):
@@ -223,7 +243,7 @@ func (r *Replica) isSignerValid(signer *signer) bool {
 func (r *Replica) hasOtherWitnessLocked(node placement.NodeID, id ID) bool {
 	for member := range placement.AllMembers.Remove(node.Member).All() {
 		peer := r.peers[placement.NodeID{Group: node.Group, Member: member}]
-		if peer != nil && peer.unconfirmed[id] != nil {
+		if peer != nil && peer.unconfirmed[id] != nil && peer.isWitness() {
 			peer.removeUnconfirmed(peer.unconfirmed[id])
 			return true
 		}

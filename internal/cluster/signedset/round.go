@@ -170,7 +170,8 @@ func (r *Replica) recordAnswers(o *round, results map[placement.NodeID]exchangeR
 	return nil
 }
 
-// repeatExchange returns after an answer of a node that has caught up, or when ctx ends.
+// repeatExchange returns after a confirmed answer of a node that has caught up, or when ctx ends. A node with
+// unconfirmed entries is thus still a witness when a second member reports them.
 func (r *Replica) repeatExchange(
 	ctx context.Context, node placement.NodeID, entries []Entry, results chan<- exchangeResult,
 ) {
@@ -181,7 +182,7 @@ func (r *Replica) repeatExchange(
 		case <-ctx.Done():
 			return
 		}
-		if received.isCurrent || timing.SleepFor(ctx, delay) != nil {
+		if received.isCurrent && r.isConfirmed(node, received.life) || timing.SleepFor(ctx, delay) != nil {
 			return
 		}
 	}

@@ -1,7 +1,9 @@
 package signedset_test
 
 import (
+	"io"
 	"math"
+	"sync"
 	"testing"
 	"time"
 
@@ -218,6 +220,60 @@ func TestReplacementOfALiarCountsAgain(t *testing.T) {
 		require.ErrorIs(t, f.readEntries(reader), signedset.ErrNoQuorum)
 		require.Nil(t, reader.GetEntry(getKey(1)))
 	})
+}
+
+func TestReplacedLiarIsNoWitnessBeforeItsReplacementAnswers(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f fixture) {
+		require.NoError(t, f.writeContents(f.openOperator(0), createToken(0)))
+		f.RevokeCertificates("stolen")
+		thief := f.openReplica(identity.Peer{Role: identity.RoleOperator, Name: "stolen"}, 0)
+		forged, reader := thief.SignEntries(createToken(1)), f.openOperator(0)
+		f.stopMembersFrom(signedset.ReadMemberCount)
+		f.startLiars(0, forged...)
+		require.ErrorIs(t, f.readEntries(reader), signedset.ErrNoQuorum)
+
+		f.SetInterceptor(nil)
+		f.RestartNodes(f.CopyDisks(signedsettest.ListNodes(0, 1, 2, 3)...))
+		time.Sleep(operationTimeout)
+		f.stopMembersFrom(signedset.ReadMemberCount + 2)
+		f.StopNodes(placement.NodeID{Group: 0}, placement.NodeID{Group: 1}, placement.NodeID{Group: 2}, placement.NodeID{Group: 3})
+		f.startLiars(1, forged...)
+		// Members 2 to 6 are a quorum. Without member 6, the read must wait for the liar.
+		f.requireVersion(reader, 0, 1)
+		f.stopMembersFrom(signedset.ReadMemberCount + 1)
+		err := f.readEntries(reader)
+		require.Nil(t, reader.GetEntry(getKey(1)))
+		require.ErrorIs(t, err, signedset.ErrNoQuorum)
+	})
+}
+
+func TestLateWitnessConfirmsAnEntryOfARevokedSigner(t *testing.T) {
+	for name, isFirstWitnessInterrupted := range map[string]bool{"first answers throughout": false, "first returns last": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, []int{4}, func(t *testing.T, f fixture) {
+				require.NoError(t, f.writeContents(f.openOperator(0), createToken(0)))
+				f.RevokeCertificates("former")
+				entries := f.openReplica(identity.Peer{Role: identity.RoleOperator, Name: "former"}, 0).SignEntries(createToken(1))
+				f.stopMembersFrom(signedset.ReadMemberCount)
+				startedAt := time.Now()
+				var reportedNodes sync.Map
+				f.SetInterceptor(func(node placement.NodeID, callServer signedsettest.ServerCall) (*signedset.Reply, error) {
+					elapsed := time.Since(startedAt)
+					isInterrupted := isFirstWitnessInterrupted && elapsed > time.Second && elapsed < 16*time.Second
+					if node.Member == 0 && isInterrupted || node.Member == 1 && elapsed < 12*time.Second {
+						return nil, io.EOF
+					}
+					reply, err := callServer()
+					// The cursor of the reader makes an honest node report an entry only once.
+					if _, hasReported := reportedNodes.LoadOrStore(node, true); err == nil && node.Member < 2 && !hasReported {
+						reply.SetEntries(entries...)
+					}
+					return reply, err
+				})
+				f.requireVersion(f.openOperator(0), 1, 1)
+			})
+		})
+	}
 }
 
 // No later map could replace such voters, even after the revocation of the gateway's certificate.
