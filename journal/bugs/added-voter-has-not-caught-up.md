@@ -6,6 +6,8 @@
 
 **Cause.** The previous sites alone were a write quorum of the new voters, so the change did not wait for the added one. Its catch-up needs the previous voters, and repeats its calls up to 2 s apart.
 
-**Fix.** `UpdateVoters` first waits until 7 members of each added voter have caught up. It continues after 8 s, so that a site that is down blocks no change. No tester has checked this fix.
+**Fix.** `UpdateVoters` first waits until 7 members of each added voter have caught up. It continues after 8 s, so that a site that is down blocks no change.
+
+**Tester.** A model tester added 1 or 2 sites 14 times, in 7 runs of the real programs, while tokens were created, revoked, listed and used. It killed, paused or cut off added and previous sites, 10 times just before the change of the voters, and twice killed the command. No revoked token returned and no acknowledged one vanished. After each completed change, `token create` succeeded without two previous sites. With an added site down, the change took 8 to 9 s. Without a write quorum, `rebalance` ended after its minute, with exit code 0 and the advice to repeat it.
 
 **Test.** `signedset.TestAddedSiteHasCaughtUpWhenItBecomesAVoter`.
