@@ -29,7 +29,9 @@ type File struct {
 	descriptor int
 	// lacksCachedReads is true once the file system has rejected RWF_NOWAIT.
 	lacksCachedReads atomic.Bool
-	limit            limitState
+	// mayBeLocked is true once [File.LockFile] was called.
+	mayBeLocked atomic.Bool
+	limit       limitState
 }
 
 // OpenFile is [os.OpenFile] for a file that only its owner may access. Its reads do not
@@ -44,6 +46,9 @@ func OpenFile(path string, flags int) (*File, error) {
 
 // Close closes the file.
 func (f *File) Close() error {
+	if f.mayBeLocked.Load() {
+		_ = f.RunSystemCall("flock", filelock.UnlockDescriptor) // After a failure, the last reference releases the lock.
+	}
 	f.mutex.Lock()
 	f.descriptor = -1
 	f.mutex.Unlock()
@@ -102,5 +107,6 @@ func (f *File) RunSystemCall(name string, call func(descriptor int) error) error
 
 // LockFile takes an advisory lock, which Close releases.
 func (f *File) LockFile(mode filelock.Mode) error {
+	f.mayBeLocked.Store(true)
 	return f.RunSystemCall("flock", func(descriptor int) error { return filelock.LockDescriptor(descriptor, mode) })
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wayward-custody/sharevault/internal/base/filelock"
 )
 
 func createFile(t *testing.T, content []byte) *File {
@@ -115,5 +117,28 @@ func TestSyncFileSyncsFilesAndDirectoriesAndReportsErrors(t *testing.T) {
 		if err := SyncFile(file); !errors.Is(err, fs.ErrClosed) {
 			t.Errorf("SyncFile(%s) after Close = %v, expected %v", path, err, fs.ErrClosed)
 		}
+	}
+}
+
+func TestCloseReleasesTheLockDespiteAnotherReference(t *testing.T) {
+	file := createFile(t, nil)
+	if err := file.LockFile(filelock.Mode{}); err != nil {
+		t.Fatal(err)
+	}
+	duplicate, err := unix.Dup(int(file.Fd()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(duplicate)
+	other, err := OpenFile(file.Name(), os.O_RDONLY)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Close()
+	if err := other.LockFile(filelock.Mode{IsNonBlocking: true}); !errors.Is(err, filelock.ErrLocked) {
+		t.Fatalf("LockFile before Close = %v, expected %v", err, filelock.ErrLocked)
+	}
+	if err := errors.Join(file.Close(), other.LockFile(filelock.Mode{IsNonBlocking: true})); err != nil {
+		t.Fatalf("LockFile after Close = %v, expected nil", err)
 	}
 }

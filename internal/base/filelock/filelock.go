@@ -1,4 +1,6 @@
-// Package filelock takes advisory locks on open files. Closing the file releases its lock.
+// Package filelock takes advisory locks on open files. Closing a file releases its lock only with the last
+// reference to it, which an asynchronous sync, a forked child or a reader of /proc can hold for a moment. A holder
+// whose lock is next requested without waiting must therefore call [UnlockDescriptor] first.
 package filelock
 
 import "errors"

@@ -23,3 +23,6 @@ func LockDescriptor(descriptor int, mode Mode) error {
 	}
 	return err
 }
+
+// UnlockDescriptor releases the lock of an open file or directory.
+func UnlockDescriptor(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_UN) }

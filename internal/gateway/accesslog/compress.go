@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sys/unix"
 
+	"github.com/wayward-custody/sharevault/internal/base/filelock"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
 )
 
@@ -55,8 +56,13 @@ func (l *Log) compressClosedFiles(ctx context.Context) {
 	}
 }
 
-// lockFile excludes the compression of a file that another [Log] is writing, until file is closed.
+// lockFile excludes the compression of a file that another [Log] is writing, until [closeLockedFile].
 func lockFile(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+
+func closeLockedFile(file *os.File) error {
+	_ = filelock.UnlockDescriptor(int(file.Fd())) // A file system may have no locks.
+	return file.Close()
+}
 
 // compressFile removes path only once its copy is durable. A crash may leave both.
 func (l *Log) compressFile(ctx context.Context, path string) error {
@@ -64,7 +70,7 @@ func (l *Log) compressFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	defer source.Close()
+	defer closeLockedFile(source) //nolint:errcheck // The file is only read.
 	if err := lockFile(source); err != nil {
 		return err
 	}

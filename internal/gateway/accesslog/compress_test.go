@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wayward-custody/sharevault/internal/tests/seedtest"
 )
@@ -83,6 +84,23 @@ func TestFailedCompressionKeepsTheOriginal(t *testing.T) {
 	require.ErrorIs(t, log.compressFile(t.Context(), getFilePath(directory, 1)), os.ErrInvalid)
 	require.FileExists(t, getFilePath(directory, 1))
 	require.Equal(t, []uint64{1}, listVersions(t, directory))
+}
+
+func TestClosedFileIsCompressedDespiteAnotherReference(t *testing.T) {
+	directory := t.TempDir()
+	log := openLog(t, directory, 0)
+	log.maxFileSize = 1
+	for _, version := range []uint64{1, 2} {
+		require.NoError(t, log.Append(&Record{Path: "a", Version: version}))
+		duplicate, err := unix.Dup(int(log.file.Fd()))
+		require.NoError(t, err)
+		defer unix.Close(duplicate)
+	}
+	require.NoError(t, log.compressFile(t.Context(), getFilePath(directory, 1)))
+	require.ErrorIs(t, log.compressFile(t.Context(), getFilePath(directory, 2)), unix.EWOULDBLOCK)
+	require.NoError(t, log.Close())
+	require.NoError(t, log.compressFile(t.Context(), getFilePath(directory, 2)))
+	require.Equal(t, []uint64{1, 2}, listVersions(t, directory))
 }
 
 func TestSizeLimitCountsCompressedFiles(t *testing.T) {

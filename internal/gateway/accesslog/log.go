@@ -144,7 +144,7 @@ func (l *Log) isFileInPlace() bool {
 func (l *Log) startFile() error {
 	if previous := l.file; previous != nil {
 		l.file = nil
-		l.reportFailure(previous.Close())
+		l.reportFailure(closeLockedFile(previous))
 	}
 	if err := os.MkdirAll(l.directory, 0o700); err != nil {
 		return err
@@ -242,5 +242,5 @@ func (l *Log) Close() error {
 	if l.file == nil {
 		return nil
 	}
-	return l.file.Close()
+	return closeLockedFile(l.file)
 }
