@@ -21,7 +21,7 @@ import (
 func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 	f := newFixture(t)
 	f.startServer(handleTestRequest)
-	pool := f.startPool(PoolOptions{})
+	pool := f.startOperatorPool(PoolOptions{})
 	sizes := []int{0, 1, 100, 1400, 16384 - headerSize, 70000, maxInlineBatchSize + 1}
 	var callers sync.WaitGroup
 	for callerIndex := range 12 {
@@ -71,7 +71,7 @@ func TestCallErrors(t *testing.T) {
 		}
 		handleTestRequest(request)
 	})
-	pool := f.startPool(PoolOptions{})
+	pool := f.startOperatorPool(PoolOptions{})
 	for messageType, expected := range map[uint8]string{typeFail: "reason", typeOversizedReply: ErrBodyTooLarge.Error()} {
 		_, err := pool.Call(t.Context(), testNode, messageType, PriorityClient, []byte("reason"))
 		if remoteErr, isRemote := errors.AsType[*RemoteError](err); !isRemote || !strings.HasSuffix(remoteErr.Message, expected) {
@@ -90,6 +90,21 @@ func TestCallErrors(t *testing.T) {
 	pool.Close()
 	require.ErrorIs(t, receiveValue(t, outstanding), ErrClosed)
 	require.ErrorIs(t, callEcho(t, pool), ErrClosed)
+}
+
+func TestOversizedRequestOfAClientFailsOnlyItsOwnCall(t *testing.T) {
+	f := newFixture(t)
+	heldRequests := make(chan *Request, 1)
+	f.startServer(func(request *Request) { heldRequests <- request })
+	pool := f.startPool(PoolOptions{})
+	largestCall := startCall(pool, typeEcho, PriorityClient, make([]byte, MaxClientBodySize))
+	heldRequest := receiveValue(t, heldRequests)
+
+	err := receiveValue(t, startCall(pool, typeEcho, PriorityClient, make([]byte, MaxClientBodySize+1)))
+	require.ErrorIs(t, err, ErrBodyTooLarge)
+	require.ErrorContains(t, err, "262145 bytes, and the role client may send 262144")
+	heldRequest.Reply(heldRequest.Body)
+	require.NoError(t, receiveValue(t, largestCall))
 }
 
 func TestCloseDeliversQueuedMessagesInOrder(t *testing.T) {
@@ -189,7 +204,7 @@ func TestBlockedBackgroundConnectionDoesNotDelayOtherPriorities(t *testing.T) {
 		}
 		request.Reply(nil)
 	})
-	pool := f.startPool(PoolOptions{})
+	pool := f.startOperatorPool(PoolOptions{})
 	calls := fillQueue(t, pool, PriorityBackground)
 	for _, priority := range []Priority{PriorityControl, PriorityClient} {
 		require.NoError(t, receiveValue(t, startCall(pool, typeEcho, priority, nil)))
@@ -207,7 +222,7 @@ func TestControlMessagePrecedesFullClientQueue(t *testing.T) {
 	f.startServer(func(request *Request) { priorities <- request.Priority })
 	proxy := f.startProxy()
 	proxy.isSuspended.Store(true)
-	pool := f.startPool(PoolOptions{})
+	pool := f.startOperatorPool(PoolOptions{})
 	fillQueue(t, pool, PriorityClient)
 	pool.Notify(testNode, 0, PriorityControl, nil)
 	proxy.isSuspended.Store(false)

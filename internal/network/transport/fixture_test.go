@@ -80,8 +80,15 @@ func (f *fixture) startServer(handler func(*Request)) *Server {
 
 func (f *fixture) getAddress(placement.NodeID) string { return *f.address.Load() }
 
-func (f *fixture) startPool(options PoolOptions) *Pool {
-	pool := newPoolWithTimeouts(f.issueCredentials(clientPeer), f.getAddress, options, f.timeouts)
+func (f *fixture) startPool(options PoolOptions) *Pool { return f.startPoolAs(clientPeer, options) }
+
+// startOperatorPool returns a pool that may send requests of MaxBodySize.
+func (f *fixture) startOperatorPool(options PoolOptions) *Pool {
+	return f.startPoolAs(identity.Peer{Role: identity.RoleOperator}, options)
+}
+
+func (f *fixture) startPoolAs(peer identity.Peer, options PoolOptions) *Pool {
+	pool := newPoolWithTimeouts(f.issueCredentials(peer), f.getAddress, options, f.timeouts)
 	f.Cleanup(pool.Close)
 	return pool
 }

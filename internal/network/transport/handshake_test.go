@@ -119,7 +119,7 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 	f := newFixture(t)
 	f.startServer(rejectRequests(t))
 	oversized := appendFrame(nil, frame{kind: kindRequest})
-	binary.BigEndian.PutUint32(oversized, MaxBodySize+1)
+	binary.BigEndian.PutUint32(oversized, MaxClientBodySize+1)
 	for name, data := range map[string][]byte{
 		"oversized body":   oversized,
 		"unknown kind":     appendFrame(nil, frame{kind: kindCertificate + 1}),

@@ -122,7 +122,7 @@ func TestSlowTransferIsNotSilence(t *testing.T) {
 	f.timeouts.silence = time.Second
 	f.startServer(func(request *Request) { request.Reply(nil) })
 	proxy := f.startProxy()
-	pool := f.startPool(PoolOptions{})
+	pool := f.startOperatorPool(PoolOptions{})
 	require.NoError(t, receiveValue(t, startCall(pool, 0, PriorityBackground, nil)))
 	proxy.chunkDelay.Store(int64(20 * time.Millisecond)) // 4 MiB take at least 2.5 s.
 	require.NoError(t, receiveValue(t, startCall(pool, 0, PriorityBackground, make([]byte, 4<<20))))

@@ -240,6 +240,13 @@ func (p *Pool) sendMessage(node placement.NodeID, f frame, maxDelay time.Duratio
 	if node.Member >= placement.GroupSize || f.priority > PriorityBackground {
 		return fmt.Errorf("member index %d or priority %d is out of range", node.Member, f.priority)
 	}
+	if len(f.body) > MaxClientBodySize {
+		role := p.credentials.GetPeer().Role
+		if limit := GetMaxRequestSize(role); len(f.body) > limit {
+			return fmt.Errorf("%w: request of type %d has %d bytes, and the role %v may send %d",
+				ErrBodyTooLarge, f.messageType, len(f.body), role, limit)
+		}
+	}
 	peer := p.ensurePeer(node)
 	if f.priority != PriorityBackground {
 		return peer.foreground.sendMessage(f, maxDelay, onReply)

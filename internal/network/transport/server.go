@@ -17,9 +17,6 @@ const defaultMaxConnectionCount = 16384
 
 // ServerOptions holds the optional settings of a [Server].
 type ServerOptions struct {
-	// MaxClientBodySize replaces [MaxBodySize] for requests of the client role. A
-	// larger frame ends its connection before the body is allocated.
-	MaxClientBodySize uint32
 	// Observer, if set, sees every message.
 	Observer Observer
 	// IsRevoked, if set, selects the peers whose connections are refused. An open
@@ -54,7 +51,6 @@ type Server struct {
 // goroutine of each connection, in order of arrival. It must not block long,
 // because it delays that connection's replies and pings.
 func Listen(address string, credentials *identity.Credentials, handler func(*Request), options ServerOptions) (*Server, error) {
-	options.MaxClientBodySize = cmp.Or(options.MaxClientBodySize, MaxBodySize)
 	options.maxConnectionCount = cmp.Or(options.maxConnectionCount, defaultMaxConnectionCount)
 	listener, err := tcp.ListenStream(address)
 	if err != nil {
@@ -144,10 +140,7 @@ func (s *Server) startSession(conn tcp.Conn) {
 		delete(s.conns, conn)
 		return
 	}
-	peer, maxBodySize := secure.peer, uint32(MaxBodySize)
-	if peer.Role == identity.RoleClient {
-		maxBodySize = s.options.MaxClientBodySize
-	}
+	peer, maxBodySize := secure.peer, uint32(GetMaxRequestSize(secure.peer.Role))
 	session := newInboundSession(secure, s.flusher, s.options.Observer.bindPeer(peer))
 	s.conns[conn] = session
 	if peer.Role == identity.RoleNode {

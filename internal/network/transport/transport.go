@@ -8,8 +8,9 @@ package transport
 
 import (
 	"errors"
-	"fmt"
 	"time"
+
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 // Priority selects the connection and the queue of a message. A reply has the
@@ -28,6 +29,18 @@ const (
 // MaxBodySize is the largest message body in bytes.
 const MaxBodySize = 8 << 20
 
+// MaxClientBodySize exceeds a store of the largest item and an accept of the largest state.
+const MaxClientBodySize = 256 << 10
+
+// GetMaxRequestSize returns the largest body that a peer with role may send. A [Pool] refuses a larger
+// one with [ErrBodyTooLarge], because a [Server] would end the connection, and all its calls with it.
+func GetMaxRequestSize(role identity.Role) int {
+	if role == identity.RoleClient {
+		return MaxClientBodySize
+	}
+	return MaxBodySize
+}
+
 // MaxCallDelay limits each part of a [Slack], so that a delayed call does not pass
 // for a silent node.
 const MaxCallDelay = minPingDelay / 2
@@ -44,7 +57,7 @@ type Slack struct {
 var (
 	ErrUnreachable  = errors.New("node is unreachable")
 	ErrQueueFull    = errors.New("send queue is full")
-	ErrBodyTooLarge = fmt.Errorf("message body exceeds %d bytes", MaxBodySize)
+	ErrBodyTooLarge = errors.New("message body is too large")
 )
 
 // Errors of calls that the node may have executed.

@@ -22,9 +22,6 @@ import (
 )
 
 const (
-	// maxClientBodySize exceeds a store of the largest item and an accept of the
-	// largest state.
-	maxClientBodySize = 256 << 10
 	// maxClockLead bounds the timestamps of a peer. Logical clocks carry a timestamp
 	// from one key to others, so one near overflow would block paths to which its
 	// sender has no rights.

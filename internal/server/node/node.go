@@ -227,7 +227,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	if err := n.openSignedSet(); err != nil {
 		return err
 	}
-	serverOptions := transport.ServerOptions{Observer: observer, MaxClientBodySize: maxClientBodySize, IsRevoked: n.isCallerRevoked}
+	serverOptions := transport.ServerOptions{Observer: observer, IsRevoked: n.isCallerRevoked}
 	if n.server, err = transport.Listen(settings.ListenAddress, credentials, n.handleRequest, serverOptions); err != nil {
 		return err
 	}

@@ -134,7 +134,7 @@ func TestClientTrustsAForgedJoinAtTheAddressOfADeadNode(t *testing.T) {
 		c.killNodes(dead)
 		server, err := transport.Listen(c.nodes[dead].settings.ListenAddress, stolen.forgeJoin(dead),
 			func(request *transport.Request) { request.Reply(codec.Encode(new(revocation.Reply))) },
-			transport.ServerOptions{MaxClientBodySize: transport.MaxBodySize})
+			transport.ServerOptions{})
 		require.NoError(t, err)
 		registerCleanup(t, server.Close)
 		_, pool := c.openConfiguredPool(c.createClientConfig(identity.RoleClient, ""))
