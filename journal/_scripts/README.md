@@ -9,7 +9,7 @@ Model testers wrote these scripts. Neither the build nor the tests use them, and
 |`adapted/status-501.patch`|Makes the scripts and checkers that test for HTTP status 424 test for 501. Apply it with `patch -p1` to a copy of the directory that holds `bugs/` and `harnesses/`|
 |`versions-timing/`|Times the operations on [retained versions](../rollback.md) through each interface|
 |`upgrade/`|[Upgrades](../upgrade-check.md) a deployed cluster of an earlier release by the changelog, and checks it|
-|`machine-time/`|Samples a machine's CPU, disk and network counters, and attributes the slowest reads, for [the full-size table](../where-the-time-goes.md)|
+|`machine-time/`|Samples a machine's CPU, disk and network counters, and attributes the slowest reads and the CPU time of a local cluster, for [the full-size table](../where-the-time-goes.md)|
 |`harnesses/`|Loads and checkers|
 |`move-reads.pml`|The Spin model of a [rejected design](../bugs/region-outage-during-move-stops-reads.md)|
 |`suspension/`|Spin models of [region failover](../region-failover.md)|

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/security/identity"
+
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
@@ -133,6 +135,17 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 			requireClosedByServer(t, conn, data)
 		})
 	}
+}
+
+func TestServerClosesConnectionOnOversizedRequestOfAnOperator(t *testing.T) {
+	f := newFixture(t)
+	f.startServer(rejectRequests(t))
+	certificate := f.issueCredentials(identity.Peer{Role: identity.RoleOperator}).GetTLSCertificate()
+	conn, err := f.dialTLS(func(config *tls.Config) { config.Certificates[0] = certificate })
+	require.NoError(t, err)
+	oversized := appendFrame(nil, frame{kind: kindRequest})
+	binary.BigEndian.PutUint32(oversized, MaxBodySize+1)
+	requireClosedByServer(t, conn, oversized)
 }
 
 func TestServerLimitsConnectionCount(t *testing.T) {
