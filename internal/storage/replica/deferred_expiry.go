@@ -39,6 +39,7 @@ func (s *expirySchedule) addDeferred(key placement.KeyID, expiry register.Timest
 	}
 	bucket, entry := &s.deferred[getBucketIndex(key)], deferredExpiry{getKeyTag(key), getUnixSeconds(expiry)}
 	bucket.entries, bucket.earliestSeconds = append(bucket.entries, entry), min(bucket.earliestSeconds, entry.unixSeconds)
+	s.deferredSeconds = min(s.deferredSeconds, entry.unixSeconds)
 }
 
 func (s *expirySchedule) removeDeferred(key placement.KeyID, expiry register.Timestamp) {
@@ -75,10 +76,16 @@ func (e *deferredExpiries) takeDueEntries(nowSeconds uint32, limit int) (due []d
 
 // activateDeferredExpiries moves keys of the locked range whose second has come to [expirySchedule.dueAt].
 func (r *Replica) activateDeferredExpiries(keys *keyRange, index placement.RangeIndex, now register.Timestamp) {
-	schedule := &keys.expiries
+	schedule, nowSeconds := &keys.expiries, getUnixSeconds(now)
+	if nowSeconds < schedule.deferredSeconds {
+		return
+	}
+	schedule.deferredSeconds = math.MaxUint32
 	limit := min(maxActivationCount, maxDueKeyCount-len(schedule.dueAt))
 	for offset := 0; offset < BucketsPerRange && schedule.deferredCount > 0; offset++ {
-		due := schedule.deferred[offset].takeDueEntries(getUnixSeconds(now), limit)
+		bucket := &schedule.deferred[offset]
+		due := bucket.takeDueEntries(nowSeconds, limit)
+		schedule.deferredSeconds = min(schedule.deferredSeconds, bucket.earliestSeconds)
 		if len(due) == 0 {
 			continue
 		}

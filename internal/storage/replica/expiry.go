@@ -21,6 +21,8 @@ type expirySchedule struct {
 	// deferred is nil if deferredCount is 0.
 	deferred      *[BucketsPerRange]deferredExpiries
 	deferredCount int
+	// deferredSeconds is at most the lowest second in deferred. It saves a sweep the visit of each bucket.
+	deferredSeconds uint32
 }
 
 func (s *expirySchedule) isEmpty() bool { return len(s.dueAt)+s.deferredCount == 0 }
