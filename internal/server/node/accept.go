@@ -23,7 +23,11 @@ func (n *node) serveAccept(request *transport.Request, message *register.AcceptR
 		message.Origin = nil
 	}
 	message.SyncSlack = request.GetReplySlack()
-	castVote(n, request, message, n.replica.HandleAccept)
+	serveInOrder(n, n.canAnswerVote, request, message, (*node).answerAccept)
+}
+
+func (n *node) answerAccept(request *transport.Request, message *register.AcceptRequest) {
+	n.replica.HandleAccept(message, newVoteSender(request))
 }
 
 // addPeerAsSigner must run on the reader goroutine of request.

@@ -69,7 +69,7 @@ func (n *node) handleRequest(request *transport.Request) {
 	case protocol.TypePrepare:
 		decodeRequest(n, request, func(message *register.PrepareRequest) {
 			message.SyncSlack = request.GetReplySlack()
-			castVote(n, request, message, n.replica.HandlePrepare)
+			serveInOrder(n, n.canAnswerVote, request, message, (*node).answerPrepare)
 		})
 	case protocol.TypeAccept:
 		decodeRequest(n, request, func(message *register.AcceptRequest) { n.serveAccept(request, message) })
@@ -87,7 +87,7 @@ func (n *node) handleRequest(request *transport.Request) {
 				n.addPeerAsSigner(request)
 			}
 			// It needs no epoch, but must not overtake a parked accept.
-			n.parked.serveOrPark(func() bool { return true }, func() { n.logFailure("commit", n.replica.HandleCommit(notice)) })
+			serveInOrder(n, func() bool { return true }, request, notice, (*node).applyCommit)
 		})
 	case protocol.TypeWithdraw:
 		decodeRequest(n, request, func(notice *register.WithdrawNotice) {
@@ -249,10 +249,16 @@ func decodeRequest[T any, P messagePointer[T]](n *node, request *transport.Reque
 	}
 }
 
-func castVote[P any](n *node, request *transport.Request, message P, handle func(P, func(*register.Vote))) {
-	n.parked.serveOrPark(n.canAnswerVote, func() {
-		handle(message, func(vote *register.Vote) { codec.UseEncoding(vote, request.Reply) })
-	})
+func newVoteSender(request *transport.Request) func(*register.Vote) {
+	return func(vote *register.Vote) { codec.UseEncoding(vote, request.Reply) }
+}
+
+func (n *node) answerPrepare(request *transport.Request, message *register.PrepareRequest) {
+	n.replica.HandlePrepare(message, newVoteSender(request))
+}
+
+func (n *node) applyCommit(_ *transport.Request, notice *register.CommitNotice) {
+	n.logFailure("commit", n.replica.HandleCommit(notice))
 }
 
 func serveTask[T any, P messagePointer[T]](n *node, request *transport.Request, handle func(context.Context, P) (codec.Message, error)) {

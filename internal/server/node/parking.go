@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/network/transport"
 )
 
 const (
@@ -33,7 +34,7 @@ func (p *parkedRequests) serveOrPark(canServe func() bool, serve func()) {
 	if len(p.requests) >= maxParkedCount {
 		p.flushRequests(true)
 	}
-	if len(p.requests) == 0 && canServe() || p.isExpired {
+	if p.canBypassLocked(canServe) {
 		p.mutex.Unlock()
 		serve()
 		return
@@ -42,6 +43,28 @@ func (p *parkedRequests) serveOrPark(canServe func() bool, serve func()) {
 		p.timer = p.runtime.StartTimer(maxParkingTime, func() { p.serveRequests(true) })
 	}
 	p.mutex.Unlock()
+}
+
+// canBypass reports whether [parkedRequests.serveOrPark] would serve a request now.
+func (p *parkedRequests) canBypass(canServe func() bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.canBypassLocked(canServe)
+}
+
+func (p *parkedRequests) canBypassLocked(canServe func() bool) bool {
+	return len(p.requests) == 0 && canServe() || p.isExpired
+}
+
+// serveInOrder is [parkedRequests.serveOrPark] for a method of the node. Only a parked request allocates a closure.
+func serveInOrder[P any](
+	n *node, canServe func() bool, request *transport.Request, message P, serve func(*node, *transport.Request, P),
+) {
+	if n.parked.canBypass(canServe) {
+		serve(n, request, message)
+	} else {
+		n.parked.serveOrPark(canServe, func() { serve(n, request, message) })
+	}
 }
 
 // releaseRequests serves the parked requests after an epoch was installed.

@@ -14,18 +14,10 @@ import (
 // slot, so it could fill all 7 homes with forged items unless another member confirms each.
 func (n *node) serveStore(request *transport.Request, message *register.StoreRequest) {
 	message.SyncSlack = request.GetReplySlack()
-	storeItem := func() {
-		castVote(n, request, message, func(message *register.StoreRequest, reply func(*register.Vote)) {
-			n.replica.HandleStore(message, reply)
-			// The replica has copied the item, which is all that aliases the body.
-			clear(message.Item.Data)
-			request.ReleaseBody()
-		})
-	}
 	sender := request.Peer.Node
 	if request.Peer.Role != identity.RoleNode ||
 		placement.GetPositions(message.Item.Key, sender.Group).FindPosition(sender.Member) < placement.SlotsPerStripe {
-		storeItem()
+		serveInOrder(n, n.canAnswerVote, request, message, (*node).answerStore)
 		return
 	}
 	n.startTask(request, func(ctx context.Context) (codec.Message, error) {
@@ -33,7 +25,14 @@ func (n *node) serveStore(request *transport.Request, message *register.StoreReq
 			clear(message.Item.Data)
 			return nil, newDenial(&request.Peer, "return an item whose digests no other member of its group confirms")
 		}
-		storeItem()
+		serveInOrder(n, n.canAnswerVote, request, message, (*node).answerStore)
 		return nil, nil
 	})
+}
+
+func (n *node) answerStore(request *transport.Request, message *register.StoreRequest) {
+	n.replica.HandleStore(message, newVoteSender(request))
+	// The replica has copied the item, which is all that aliases the body.
+	clear(message.Item.Data)
+	request.ReleaseBody()
 }

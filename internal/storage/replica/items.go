@@ -152,13 +152,15 @@ func (r *Replica) addItem(state *keyState, item *register.Item) error {
 }
 
 func (r *Replica) putItem(item *register.Item) (err error) {
-	stored := *item
-	if !item.IsShare() {
+	scratch := acquireScratch()
+	defer releaseScratch(scratch)
+	stored := &scratch.item
+	if *stored = *item; !item.IsShare() {
 		if stored.Data, err = r.Pieces.SealPiece(item.WriteID[:], item.Data); err != nil {
 			return err
 		}
 	}
-	codec.UseEncoding(&stored, func(data []byte) { err = r.Storage.Put(TableItems, store.ID(item.WriteID), data) })
+	codec.UseEncoding(stored, func(data []byte) { err = r.Storage.Put(TableItems, store.ID(item.WriteID), data) })
 	if err == nil {
 		r.invalidateRead(item.Key)
 	}

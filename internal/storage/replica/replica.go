@@ -283,8 +283,10 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 	if state.record.Committed.Ballot == record.Committed.Ballot {
 		state.record = *record
 	} else {
-		previous := state.record.Committed // It escapes to the heap, so only a commit may declare it.
-		state.record = *record
+		scratch := acquireScratch()
+		defer releaseScratch(scratch)
+		previous := &scratch.previous
+		*previous, state.record = state.record.Committed, *record
 		keys.replaceBallot(state.key, previous.Ballot, record.Committed.Ballot)
 		r.indexChangedWrites(keys, state.key, &previous.State, &record.Committed.State)
 		r.scheduleExpiry(keys, state.key, &previous.State, &record.Committed.State)

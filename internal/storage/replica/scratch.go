@@ -13,8 +13,10 @@ const ItemBufferSize = 5 << 10
 // whereas a new allocation is not.
 type scratchSpace struct {
 	record register.Record
-	item   register.Item
-	buffer [ItemBufferSize]byte
+	// previous is the committed proposal that a change replaces. It has no defined value after acquireScratch.
+	previous register.Proposal
+	item     register.Item
+	buffer   [ItemBufferSize]byte
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratchSpace) }}

@@ -24,41 +24,60 @@ func (r *Replica) castVote(
 	role, isVoter := r.getRole(clusterMap, key.GetRange())
 	voter, isActive := r.getVoter(clusterMap, key)
 	vote, err := &register.Vote{Voter: voter, Role: role, IsReady: true}, errNotReady
+	var unsynced *keyState
 	if r.IsReady() && !voter.Epoch.IsZero() && (isActive || !needsActiveEpoch) {
-		err = r.applyVote(keys, key, path, vote, isVoter, apply)
+		unsynced, err = r.applyVote(keys, key, path, vote, isVoter, apply)
 	}
 	keys.mutex.Unlock()
 	if err != nil {
 		reply(&register.Vote{Role: role})
 		return
 	}
-	if onDurable := func() { reply(vote) }; syncSlack > 0 {
+	r.replyAfterSync(vote, unsynced, syncSlack, reply)
+}
+
+// replyAfterSync takes the results of [Replica.applyVote].
+func (r *Replica) replyAfterSync(vote *register.Vote, unsynced *keyState, syncSlack time.Duration, reply func(*register.Vote)) {
+	onDurable := func() {
+		if unsynced != nil {
+			unsynced.unsyncedCount.Add(-1)
+		}
+		reply(vote)
+	}
+	if syncSlack > 0 {
 		r.Storage.OnDurableWithin(syncSlack, onDurable)
 	} else {
 		r.Storage.OnDurable(onDurable)
 	}
 }
 
-func (r *Replica) applyVote(keys *keyRange, key placement.KeyID, path string, vote *register.Vote, isVoter bool, apply voteFunc) error {
+// applyVote returns the state of key if the vote accepts a new proposal, which it has counted in unsyncedCount.
+func (r *Replica) applyVote(
+	keys *keyRange, key placement.KeyID, path string, vote *register.Vote, isVoter bool, apply voteFunc,
+) (unsynced *keyState, err error) {
 	state, err := r.loadKey(keys, key)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r.activateKey(keys, state)
 	scratch := acquireScratch()
 	defer releaseScratch(scratch)
-	record := scratch.copyRecord(&state.record, path)
+	record, previous := scratch.copyRecord(&state.record, path), state.record.Accepted
 	isChanged, err := apply(state, record, vote, isVoter)
 	if err == nil && (isChanged || state.record.Path == "") {
 		err = r.saveRecord(keys, state, record)
 	}
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if record.Accepted != previous {
+		unsynced = state
+		state.unsyncedCount.Add(1)
 	}
 	committed := &record.Committed.State
 	vote.Floor = record.GetFloor()
 	vote.Progress = register.Progress{Version: committed.Version, Fence: committed.Fence, AbandonedBirth: state.getAbandonedBirth(r.GetTime())}
-	return nil
+	return unsynced, nil
 }
 
 func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
@@ -120,7 +139,6 @@ func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*regi
 		reply(&register.Vote{Role: role})
 		return
 	}
-	var unsynced *keyState
 	r.castVote(request.Path, request.SyncSlack, false, func(state *keyState, record *register.Record, vote *register.Vote, isVoter bool) (bool, error) {
 		if stripe, isPrimary := r.Map.FindStripe(state.key, r.Self.Group); !isVoter || !isPrimary || request.ItemEpochs.IsOutdated(stripe, vote.Epoch) {
 			return false, nil
@@ -128,18 +146,8 @@ func (r *Replica) HandleAccept(request *register.AcceptRequest, reply func(*regi
 		previous := record.Accepted
 		vote.RevokesWrite = record.RevokesWriteOf(request)
 		vote.IsGranted = state.retraction.AcceptProposal(record, request)
-		if record.Accepted == previous {
-			return false, nil
-		}
-		unsynced = state
-		state.unsyncedCount.Add(1)
-		return true, nil
-	}, func(vote *register.Vote) {
-		if unsynced != nil {
-			unsynced.unsyncedCount.Add(-1)
-		}
-		reply(vote)
-	})
+		return record.Accepted != previous, nil
+	}, reply)
 }
 
 // HandleCommit learns a chosen proposal. The record becomes durable later: a lost
@@ -180,17 +188,18 @@ func (r *Replica) updateRecord(path string, isNotice bool, update func(*register
 	}
 	scratch := acquireScratch()
 	defer releaseScratch(scratch)
-	record, previous := scratch.copyRecord(&state.record, path), state.record.Committed.State
+	record := scratch.copyRecord(&state.record, path)
 	if !update(record) {
 		return nil
 	}
+	scratch.previous = state.record.Committed
 	if err := r.saveRecord(keys, state, record); err != nil {
 		return err
 	}
 	if !isNotice && !r.IsReady() {
 		return nil
 	}
-	for value := range allChangedWrites(&record.Committed.State, &previous) {
+	for value := range allChangedWrites(&record.Committed.State, &scratch.previous.State) {
 		if stripe, isHeld := r.findStripeOfWrite(&record.Committed.State, value.WriteID); isHeld {
 			r.OnCommit(key, stripe, isNotice)
 		}
