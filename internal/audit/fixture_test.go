@@ -139,6 +139,7 @@ func (f *fixture) syncLogs() {
 	}
 }
 
+// listFiles can omit an open life that has not synced, because [msglog.Open] creates its segment in the background.
 func (f *fixture) listFiles(owner party) (files []string) {
 	segments, err := msglog.ListSegments(f.getLogDirectory(owner))
 	require.NoError(f.t, err)

@@ -51,14 +51,12 @@ func TestDamagedLogFailsUntilDeclared(t *testing.T) {
 		{"truncated by one byte", func(f *fixture, node party) { f.editLastFile(node, removeLastByte) }, "without a seal"},
 		{"deleted", (*fixture).deleteLog, "no log was found"},
 		{"truncated before a restart", func(f *fixture, node party) {
-			file := f.listFiles(node)[0]
 			f.openLog(node)
-			require.NoError(f.t, os.Truncate(file, 1000))
+			require.NoError(f.t, os.Truncate(f.listFiles(node)[0], 1000))
 		}, "as its successor names it"},
 		{"first life deleted", func(f *fixture, node party) {
-			file := f.listFiles(node)[0]
 			f.openLog(node)
-			require.NoError(f.t, os.Remove(file))
+			require.NoError(f.t, os.Remove(f.listFiles(node)[0]))
 		}, "is missing, but its successor names it"},
 		{"last life deleted", func(f *fixture, node party) {
 			f.openLog(node)
