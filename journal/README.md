@@ -64,6 +64,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Map changes](map-changes.md)
 - [Generations of the map](map-generations.md)
 - [Consent to a rollback](rollback-consent.md)
+- [Telling a restored disk from a power loss](rollback-counters.md)
 - [Region failover](region-failover.md)
 - [A region lost for good](region-loss.md)
 

@@ -23,6 +23,9 @@ const (
 	TypeRecoverGroup  Type = 18
 	TypeForceRecovery Type = 156
 
+	TypeAnnounceCounter Type = 157
+	TypeQueryRollbacks  Type = 158
+
 	TypeInventory  Type = 32
 	TypeBind       Type = 33
 	TypeRebuild    Type = 34

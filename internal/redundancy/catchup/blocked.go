@@ -118,9 +118,10 @@ func (s *Service) isStillBlocked(ctx context.Context, view *View, blocking Evide
 		own.statuses[member].IsComplete = own.statuses[member].IsComplete && !hasLostRanges
 	}
 	evidence[s.Self.Group] = own
-	state, stateGap := s.confirmState(ctx, clusterMap)
+	state, stateEvidence := s.confirmState(ctx, clusterMap)
+	s.checkRestarts(ctx, clusterMap, state, evidence, stateEvidence)
 	gap, err := s.findGap(clusterMap, state, evidence)
-	gap.AddGap(stateGap)
+	gap.AddGap(findStateGap(clusterMap, state, stateEvidence))
 	isBlocked := err == nil && gap.ContainsGap(blocking) && blocking.ContainsGap(gap)
 	if isBlocked {
 		previous.evidence = sample

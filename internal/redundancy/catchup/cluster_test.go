@@ -156,6 +156,10 @@ func serveRequest(ctx context.Context, donor *Service, requester placement.NodeI
 		answer, err = donor.HandleConfirm(request)
 	case *FetchRequest:
 		answer, err = donor.HandleFetch(request)
+	case *CounterAnnouncement:
+		return donor.HandleCounterAnnouncement(requester, request)
+	case *RollbackQuery:
+		answer = donor.HandleRollbackQuery(requester.Group)
 	case *RecoverRequest:
 		return donor.HandleRecover()
 	}

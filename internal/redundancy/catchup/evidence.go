@@ -48,6 +48,12 @@ func (e *groupEvidence) countCompleteDisks() int {
 	return e.countDonors(func(status DonorStatus) bool { return status.IsComplete })
 }
 
+// isCovering reports whether the donors have every acknowledged write that their group recorded, unless their disks
+// were restored without any evidence.
+func (e *groupEvidence) isCovering() bool {
+	return e.countDonors(func(status DonorStatus) bool { return status.IsComplete && !status.Disk.IsRestored }) >= minCoveringCount
+}
+
 func hasDurableGenerations(status DonorStatus) bool { return !status.HasVolatileGenerations }
 
 func isCompleteAndDurable(status DonorStatus) bool {
@@ -80,7 +86,8 @@ func getFinishedJoinVersion(clusterMap *placement.Map, index placement.RangeInde
 // findRangeGap returns what evidence, which is indexed by group, lacks for one set of primary groups of a key range.
 //
 // The current groups suffice if one of them holds each acknowledged write. A group that has restarted may have been
-// rolled back, so otherwise the recovery must hear all 4. A proposal that is only chosen is on 4 members of 2 groups.
+// rolled back, so otherwise the recovery must hear all 4, and those that are not known to be must hold each such
+// write. A proposal that is only chosen is on 4 members of 2 groups.
 // That takes 3 groups with 7 complete disks, or all that exist. Those must also store the generation, so a group with
 // full disks can only be the fourth.
 func findRangeGap(
@@ -92,14 +99,13 @@ func findRangeGap(
 	current, covering := suspension.Holders{MaybeSuspended: suspended}, suspension.Holders{MaybeSuspended: suspended}
 	for stripe, group := range primaries {
 		donors := &evidence[group]
-		diskCount := donors.countCompleteDisks()
 		if donors.isCurrent(getFinishedJoinVersion(clusterMap, index, group)) {
 			current.Groups |= 1 << stripe
 		}
-		if diskCount >= minCoveringCount {
+		if donors.isCovering() {
 			covering.Groups |= 1 << stripe
 		}
-		if diskCount >= minCoveringCount || donors.hasLostDisks() {
+		if donors.countCompleteDisks() >= minCoveringCount || donors.hasLostDisks() {
 			heardCount++
 		}
 		if donors.countDonors(isCompleteAndDurable) >= placement.MinActiveMemberCount {

@@ -14,8 +14,8 @@ import (
 type EvidenceGap struct {
 	// AbsentGroups holds, in ascending order, the groups of which too few members answer.
 	AbsentGroups []placement.GroupID `json:"absent_groups,omitempty"`
-	// LacksDisks is true if an acknowledged write may be on only one of the groups that answer with 6 complete disks,
-	// or on none. The disks are lost only if AbsentGroups is empty.
+	// LacksDisks is true if an acknowledged write may be on only one of the groups that answer with 6 complete disks
+	// that are not known to be restored, or on none. The disks are lost or restored only if AbsentGroups is empty.
 	LacksDisks bool `json:"lacks_disks,omitempty"`
 }
 
@@ -45,7 +45,7 @@ func (g *EvidenceGap) newError() error {
 	if len(g.AbsentGroups) > 0 {
 		return fmt.Errorf("too few members of the groups %v answer with complete disks; see `sharevault status`", g.AbsentGroups)
 	}
-	return errors.New("too few primary groups of a key range have 6 complete disks; see `sharevault status`")
+	return errors.New("too few primary groups of a key range have 6 disks that are neither lost nor restored; see `sharevault status`")
 }
 
 // ForceRequest is an operator's order to finish a group recovery despite a gap. The reply is empty.

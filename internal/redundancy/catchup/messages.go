@@ -78,6 +78,8 @@ type DonorStatus struct {
 	HasVolatileGenerations bool
 	// Suspension had taken effect before the donor compared.
 	Suspension suspension.Replica
+	// Disk describes the disk with which the donor started. It matters only until IsReady.
+	Disk DiskState
 }
 
 // RangeBuckets holds the donor's bucket digests of one range.
@@ -115,6 +117,7 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapFingerprint)
 	codec.Uint(c, &m.InheritedVersion)
 	m.Suspension.Code(c)
+	m.Disk.Code(c)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	m.Leases.Code(c)
 	codec.List(c, &m.Ranges, (*RangeBuckets).Code)

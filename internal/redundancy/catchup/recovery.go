@@ -114,11 +114,12 @@ func (s *Service) recoverGroup(ctx context.Context, view *View) error {
 	}
 	s.prefetchRecords(ctx, view.Members.Remove(s.Self.Member), sharesEpoch)
 	clusterMap := s.Map.Get()
-	state, stateGap := s.confirmState(ctx, clusterMap)
+	state, stateEvidence := s.confirmState(ctx, clusterMap)
 	evidence, err := (&recovery{Service: s, accepted: accepted}).collectEvidence(ctx, clusterMap, view, hasLostRanges)
 	if err != nil {
 		return err
 	}
+	s.pullHandoffCommits(ctx, s.checkRestarts(ctx, clusterMap, state, evidence, stateEvidence))
 	if s.Replica.GetGenerations()[s.Self.Group] != generation {
 		return errGenerationRaised
 	}
@@ -129,7 +130,7 @@ func (s *Service) recoverGroup(ctx context.Context, view *View) error {
 	if err != nil {
 		return err
 	}
-	gap.AddGap(stateGap)
+	gap.AddGap(findStateGap(clusterMap, state, stateEvidence))
 	if !accepted.ContainsGap(gap) {
 		s.blockingGap.Store(&viewGap{view: *view, gap: gap})
 		return gap.newError()

@@ -125,6 +125,9 @@ type Service struct {
 	stalledAttemptCount int
 	merged              mergedBuckets
 	syncs               syncMonitor
+	counter             rollbackCounter
+	// witnessMutex serializes the updates of each [WitnessedCounter].
+	witnessMutex sync.Mutex
 }
 
 // New returns the service of one life of a node.
@@ -139,6 +142,7 @@ func New(options Options) *Service {
 	for index := range s.Map.Get().Ranges {
 		s.allRanges = append(s.allRanges, placement.RangeIndex(index))
 	}
+	s.loadCounter()
 	return s
 }
 
@@ -264,6 +268,7 @@ func (s *Service) CompleteCatchUp(ctx context.Context) error {
 	if err := s.Replica.SetComplete(true); err != nil {
 		return err
 	}
+	_, _ = s.raiseCounter() // A full disk must not keep a node from serving. It can then still count as restored.
 	if err := s.syncStorage(ctx); err != nil {
 		return err
 	}

@@ -28,10 +28,11 @@ func (s *Service) hasDonorState(ctx context.Context, donors placement.MemberSet)
 	return s.Suspensions.HasStateOf(s.Self.Group, donors)
 }
 
-// confirmState returns a state that is at least the highest installed one, or the groups that it needs for that.
-func (s *Service) confirmState(ctx context.Context, clusterMap *placement.Map) (*suspension.State, EvidenceGap) {
+// confirmState returns a state that is at least the highest installed one, unless [findStateGap] finds a gap in the
+// returned evidence. That is nil in a cluster without failovers.
+func (s *Service) confirmState(ctx context.Context, clusterMap *placement.Map) (*suspension.State, []groupEvidence) {
 	if state := s.Suspensions.GetState(); !state.IsArmed() && clusterMap.SurvivalGoal != placement.GoalRegion {
-		return state, EvidenceGap{}
+		return state, nil
 	}
 	evidence := make([]groupEvidence, len(clusterMap.Groups))
 	s.RunAll(len(clusterMap.Sites), func(site int) {
@@ -50,13 +51,15 @@ func (s *Service) confirmState(ctx context.Context, clusterMap *placement.Map) (
 			evidence[group].merged = 0
 		}
 	}
-	state := s.Suspensions.GetState()
-	return state, findStateGap(clusterMap, state, evidence)
+	return s.Suspensions.GetState(), evidence
 }
 
 // findStateGap returns the zero gap if evidence includes a holder of each installed state. Any state is installed
 // outside a tolerable set of sites, and a site that has not caught up may have lost it.
 func findStateGap(clusterMap *placement.Map, state *suspension.State, evidence []groupEvidence) (gap EvidenceGap) {
+	if evidence == nil {
+		return gap
+	}
 	topology := state.Topology
 	if !state.IsArmed() {
 		topology = suspension.PlanTopology(clusterMap)
@@ -71,13 +74,15 @@ func findStateGap(clusterMap *placement.Map, state *suspension.State, evidence [
 			gap.AbsentGroups = append(gap.AbsentGroups, group)
 		}
 	}
-	if !topology.IncludesHolder(current, heard, restoredSiteCount) {
+	covering := topology.SelectSites(clusterMap, func(group placement.GroupID) bool { return evidence[group].isCovering() })
+	hasCoveringHolder := topology.IncludesHolder(current, covering, 0)
+	if !hasCoveringHolder || !topology.IncludesHolder(current, heard, restoredSiteCount) {
 		if len(gap.AbsentGroups) == 0 {
-			// The sites that have lost their disks may have suspended all the others.
-			gap.LacksDisks = topology.IsTolerable(heard)
+			// The sites that have lost or restored their disks may have suspended all the others.
+			gap.LacksDisks = topology.IsTolerable(covering)
 		} else {
 			// One rollback, or none, may have hidden a suspension, and so the writes of its pairs.
-			gap.LacksDisks = !topology.IncludesHolder(current, heard, restoredSiteCount-1)
+			gap.LacksDisks = !hasCoveringHolder || !topology.IncludesHolder(current, heard, restoredSiteCount-1)
 		}
 		return gap
 	}

@@ -29,14 +29,15 @@ func newSuspensionFixture(t *testing.T) (*placement.Map, *suspension.State) {
 	}
 }
 
-// createGroupEvidence has a letter for each group: c is current, r has restarted, w is wiped, and - is absent.
+// createGroupEvidence has a letter for each group: c is current, r has restarted, s is known to be a
+// snapshot, w is wiped, and - is absent.
 func createGroupEvidence(groups string, replica suspension.Replica) []groupEvidence {
 	evidence := make([]groupEvidence, len(groups))
 	for group, letter := range groups {
 		for member := range placement.AllMembers.All() {
 			if letter != '-' {
 				evidence[group].addDonor(member, DonorStatus{IsComplete: letter != 'w', IsReady: letter == 'c',
-					Suspension: replica})
+					Suspension: replica, Disk: DiskState{IsRestored: letter == 's'}})
 			}
 		}
 	}
@@ -65,7 +66,7 @@ func TestSuspendedGroupsRestoreNoGroupOfTheirPair(t *testing.T) {
 func TestGroupOfAPairWaitsForItsPartner(t *testing.T) {
 	clusterMap, active := newSuspensionFixture(t)
 	clusterMap.Ranges = clusterMap.Ranges[:1]
-	service := New(Options{Map: placement.NewLiveMap(clusterMap), Self: placement.NodeID{Group: 2}})
+	service := New(Options{Replica: newTestService(t).Replica, Map: placement.NewLiveMap(clusterMap), Self: placement.NodeID{Group: 2}})
 	replica := suspension.Replica{Register: suspension.Register{State: *active}, Merged: createMergeMark(clusterMap, active)}
 	for groups, expected := range map[string]EvidenceGap{
 		"--wccc": {}, "ccw-cc": {AbsentGroups: []placement.GroupID{3}, LacksDisks: true},

@@ -82,7 +82,7 @@ func (n *node) isAllowed(peer *identity.Peer, messageType protocol.Type) bool {
 	case protocol.TypeAnnounceLife, protocol.TypeAnnounceEpoch, protocol.TypeWitnessSends, protocol.TypeQueryVotes:
 		return isNode
 	case protocol.TypeCompareRanges, protocol.TypeFetchRecords, protocol.TypeConfirmRecords,
-		protocol.TypeCompareHandoffs, protocol.TypeQueryCommits:
+		protocol.TypeCompareHandoffs, protocol.TypeQueryCommits, protocol.TypeAnnounceCounter, protocol.TypeQueryRollbacks:
 		return isNode
 	case protocol.TypeRebuildLosses:
 		return true // The rebuild service checks the rights.

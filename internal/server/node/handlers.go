@@ -137,6 +137,14 @@ func (n *node) handleRequest(request *transport.Request) {
 		serveTask(n, request, func(_ context.Context, message *catchup.ConfirmRequest) (codec.Message, error) {
 			return n.catchUp.HandleConfirm(message)
 		})
+	case protocol.TypeAnnounceCounter:
+		serveTask(n, request, func(_ context.Context, message *catchup.CounterAnnouncement) (codec.Message, error) {
+			return new(protocol.Empty), n.catchUp.HandleCounterAnnouncement(request.Peer.Node, message)
+		})
+	case protocol.TypeQueryRollbacks:
+		serveTask(n, request, func(context.Context, *catchup.RollbackQuery) (codec.Message, error) {
+			return n.catchUp.HandleRollbackQuery(request.Peer.Node.Group), nil
+		})
 	case protocol.TypeCompareHandoffs:
 		serveTask(n, request, func(_ context.Context, message *repair.HandoffComparison) (codec.Message, error) {
 			return n.agent.HandleHandoffComparison(request.Peer.Node.Group, message)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
@@ -63,6 +64,7 @@ func (n *node) runLoops() {
 		n.logger.Info("caught up", "records", n.storage.Count(replica.TableRecords), "items", n.storage.Count(replica.TableItems))
 		loops.StartTask(func() { n.runSynchronization(memberSyncInterval, n.catchUp.SynchronizeMember) })
 		loops.StartTask(func() { n.runSynchronization(partnerSyncInterval, n.catchUp.SynchronizePartner) })
+		loops.StartTask(n.runCounterAnnouncements)
 		if n.listing != nil {
 			loops.StartTask(n.runPathIndex)
 		}
@@ -103,6 +105,14 @@ func (n *node) runSynchronization(meanInterval time.Duration, synchronize func(c
 	random := rand.New(n.runtime)
 	for n.waitForWakeup(meanInterval/2+timing.DrawDuration(n.runtime, meanInterval), nil) {
 		n.logFailure("synchronize records", synchronize(n.ctx, random))
+	}
+}
+
+// runCounterAnnouncements draws its intervals, so that the voters of a key do not all sync at once.
+func (n *node) runCounterAnnouncements() {
+	const meanInterval = catchup.AnnouncementInterval
+	for n.waitForWakeup(meanInterval/2+timing.DrawDuration(n.runtime, meanInterval), nil) {
+		n.logFailure("announce the rollback counter", n.catchUp.AnnounceCounter(n.ctx))
 	}
 }
 

@@ -79,7 +79,7 @@ func (g *Group) describeCatchUp(nodeCount int) string {
 		return fmt.Sprintf("%s, and wait for the nodes of groups %s; if those are permanently lost, see `sharevault node force-recovery --without-group %[2]s`",
 			text, strings.Join(numbers, ","))
 	case gap.LacksDisks:
-		return text + ", but too few disks remain to prove that no write is lost; see `sharevault node force-recovery --accept-data-loss`"
+		return text + ", but too few disks remain to prove that no write is lost: the others are lost or were restored from snapshots; see `sharevault node force-recovery --accept-data-loss`"
 	default:
 		return text
 	}

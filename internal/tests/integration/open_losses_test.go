@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,24 +23,15 @@ import (
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
-// The fourth primary group is down during the put, so only the other three have its record.
-func TestRollbackOfThreeGroupsReturnsAnOlderVersion(t *testing.T) {
+// The snapshots, the delete and the crash fall between two announcements of the rollback counters.
+func TestRollbackBeforeTheNextCounterRevivesADeletedSecret(t *testing.T) {
 	runCluster(t, clusterOptions{hasHandoffSite: true}, func(t *testing.T, c *cluster) {
-		secrets := c.createSecrets("accounts", 1, smallSecretSize)
-		path := secrets.listPaths()[0]
-		c.waitUntilSettled(secrets)
-		primaries := c.getLayout(path).Primaries
-		restored := slices.Concat(listSiteNodes(int(primaries[0])), listSiteNodes(int(primaries[1])), listSiteNodes(int(primaries[2])))
-		rollBackDisks := c.copyDisks(restored...)
-		c.killNodes(listSiteNodes(int(primaries[3]))...)
-		c.writeSecrets(c.client, secretSet{path: generateValue(smallSecretSize)})
-
-		rollBackDisks()
-		c.startNodes(slices.Concat(restored, listSiteNodes(int(primaries[3])))...)
+		secrets := c.rollBackThreeGroups(func(secrets secretSet) { c.applyAction(c.client, client.ActionDelete, secrets) })
 		c.waitUntilServing()
+		path := secrets.listPaths()[0]
 		secret, err := c.openClient("").Get(t.Context(), path)
 		knownbugtest.ExpectSymptom(t, "three-rolled-back-groups-lose-write", err == nil && bytes.Equal(secret.Value, secrets[path]),
-			"after an acknowledged second put, Get returned version %d and the error %v", secret.Version, err)
+			"after an acknowledged delete, Get returned version %d and the error %v", secret.Version, err)
 	})
 }
 
