@@ -23,7 +23,7 @@ One donor could still have made all voters abstain in a restart of the whole clu
 
 If 7 members in each of 3 groups abstain before any ballot runs, the path is blocked, and no command ends that. It takes a holder of such a proposal in each of the 3 groups, and their restart while two groups lack members.
 
-By reading, a catch-up still refutes each proposal by itself. If every donor has replaced its vote for a write by a different lone proposal of an invalid key, the node drops them all and forgets that vote.
+A catch-up first refuted each proposal by itself, which [could forget a replaced vote](bugs/catch-up-forgets-a-replaced-vote.md).
 
 ## Cost
 

@@ -57,6 +57,8 @@ type claim struct {
 	support Support
 	// proposal is nil for a promise.
 	proposal *register.Proposal
+	// knownBallot is that of the latest proposal that this node has without the claim.
+	knownBallot register.Ballot
 	// isDonorAbstaining is true if the donor holds proposal as unconfirmed, and so is no witness of it.
 	isDonorAbstaining bool
 	// isSigned is set for a proposal without support. If its signer is invalid, isRefuted is true if the
@@ -123,6 +125,7 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 		if p.scope == replica.ScopeCommitted {
 			record = register.Record{Path: record.Path, Committed: record.Committed}
 		}
+		firstIndex, knownBallot := len(claims), local.GetLatest().Ballot
 		if record.Committed.Ballot.IsAbove(local.Committed.Ballot) {
 			claims = append(claims, claim{Claim: newClaim(key, &record.Committed), recordIndex: len(records), isCommitted: true, proposal: new(record.Committed)})
 		}
@@ -137,6 +140,9 @@ func (p *pull) listClaims(request *FetchRequest, page *FetchReply) (records []re
 			}
 			claims = appendPromiseClaims(claims, key, &record, len(records), now)
 			records = append(records, record)
+		}
+		if firstIndex < len(claims) {
+			claims[firstIndex].knownBallot = knownBallot // raiseKnownBallots passes it on to the record's other claims.
 		}
 	})
 	return records, claims, err
@@ -261,6 +267,7 @@ func (p *pull) verifySignatures(ctx context.Context, records []register.Record, 
 		}
 	})
 	if len(doubtful) > 0 {
+		raiseKnownBallots(claims)
 		p.refuteClaims(ctx, doubtful)
 	}
 }

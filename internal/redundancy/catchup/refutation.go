@@ -10,13 +10,18 @@ import (
 
 // A signature of an expired or revoked key does not show when it was made. The proposal may be a
 // liar's, or one from before that time which is chosen and has no witness in the donor's group.
-// The voters of its key decide: it is kept if two members of a group hold it, and dropped if it cannot have
-// an accept quorum. Otherwise the node abstains; see [register.Record.IsAbstaining].
+// The voters of its key decide: it is kept if two members of a group hold it. Otherwise the node drops it, or
+// abstains; see [register.Record.IsAbstaining].
 //
-// A pull from another group drops it already if it cannot have a write quorum, as a rollback may. One
+// Invariant: it is dropped only if no proposal above those of this node can have an accept quorum. That it has
+// none itself is not enough, because it may have replaced the donor's vote for one that has. model/refutation.pml
+// checks this.
+//
+// A pull from another group drops it already if no such proposal can have a write quorum, as a rollback may. One
 // donor could otherwise make every voter of a recovering cluster abstain, which no ballot would end.
 
-// holderCount counts the members of one group that hold a proposal, and those that certainly do not.
+// holderCount counts the members of one group that hold a proposal, and those that have voted for none above its
+// [claim.knownBallot].
 type holderCount struct{ confirmed, excluded int }
 
 // excludingMemberCount members of a group, of which one may lie, show that fewer than 7 have voted.
@@ -59,6 +64,20 @@ func (p *pull) refuteClaims(ctx context.Context, claims []*claim) {
 	}
 }
 
+// raiseKnownBallots adds the confirmed proposals of each record, which the node is about to merge.
+func raiseKnownBallots(claims []claim) {
+	for index := 1; index < len(claims); index++ {
+		previous, c := &claims[index-1], &claims[index]
+		if previous.recordIndex != c.recordIndex || previous.proposal == nil {
+			continue
+		}
+		c.knownBallot = previous.knownBallot
+		if previous.isConfirmed() && previous.proposal.Ballot.IsAbove(c.knownBallot) {
+			c.knownBallot = previous.proposal.Ballot
+		}
+	}
+}
+
 // listVotingGroups returns the primary groups of a key range, and the source of its unfinished move.
 func listVotingGroups(clusterMap *placement.Map, index placement.RangeIndex) []placement.GroupID {
 	groups := slices.Clone(clusterMap.Ranges[index][:])
@@ -74,7 +93,7 @@ func (p *pull) countHolders(ctx context.Context, group placement.GroupID, claims
 	request := &ConfirmRequest{Claims: make([]Claim, len(claims))}
 	for index, c := range claims {
 		request.Claims[index] = c.Claim
-		request.Claims[index].BallotTime = c.proposal.Ballot.Time
+		request.Claims[index].KnownBallot = &c.knownBallot
 	}
 	var replies [placement.GroupSize]ConfirmReply
 	p.RunAll(len(replies), func(member int) {

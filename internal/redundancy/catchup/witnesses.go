@@ -22,8 +22,8 @@ type Claim struct {
 	Digest [16]byte
 	// PromiseTime is 0 for a proposal. A witness whose floor has reached it answers [SupportAccepted].
 	PromiseTime register.Timestamp
-	// BallotTime, unless it is 0, is that of the proposal, and permits the answer [SupportUnknown].
-	BallotTime register.Timestamp
+	// KnownBallot, unless it is nil, permits the answer [SupportUnknown]. The requester has a proposal with it.
+	KnownBallot *register.Ballot
 }
 
 func newClaim(key placement.KeyID, proposal *register.Proposal) Claim {
@@ -40,7 +40,7 @@ func (m *Claim) Code(c *codec.Codec) {
 	m.Key.Code(c)
 	c.Array(m.Digest[:])
 	codec.Uint(c, &m.PromiseTime)
-	codec.Uint(c, &m.BallotTime)
+	codec.Optional(c, &m.KnownBallot, (*register.Ballot).Code)
 }
 
 // Support is what a witness knows of a claimed proposal.
@@ -51,7 +51,7 @@ const (
 	SupportNone Support = iota
 	SupportAccepted
 	SupportCommitted
-	// SupportUnknown is no degree. The witness may have held the proposal before a later one, or on a lost disk.
+	// SupportUnknown is no degree. The witness may have voted for some proposal above [Claim.KnownBallot].
 	SupportUnknown
 	supportCount
 )
@@ -90,8 +90,8 @@ func (s *Service) HandleConfirm(request *ConfirmRequest) (*ConfirmReply, error) 
 		case record.Accepted != nil && newClaim(claimed.Key, record.Accepted).Digest == claimed.Digest ||
 			claimed.PromiseTime != 0 && record.GetFloor().Time >= claimed.PromiseTime:
 			reply.Supports[index] = SupportAccepted
-		case claimed.BallotTime != 0 &&
-			(record.GetLatest().Ballot.Time > claimed.BallotTime || record.IsAbstaining() || !s.Replica.IsComplete()):
+		case claimed.KnownBallot != nil &&
+			(record.GetLatest().Ballot.IsAbove(*claimed.KnownBallot) || record.IsAbstaining() || !s.Replica.IsComplete()):
 			reply.Supports[index] = SupportUnknown
 		}
 	})
