@@ -34,7 +34,7 @@ func (c *cluster) rollBackThreeGroups(change func(secretSet)) secretSet {
 
 // Only the handoff site has the commit of the put.
 func TestPutJustBeforeARollbackOfThreeGroupsHidesItsPredecessor(t *testing.T) {
-	runCluster(t, clusterOptions{hasHandoffSite: true}, func(t *testing.T, c *cluster) {
+	runCluster(t, clusterOptions{hasHandoffSite: true}, func(_ *testing.T, c *cluster) {
 		secrets := c.rollBackThreeGroups(func(secrets secretSet) {
 			c.writeSecrets(c.client, secretSet{secrets.listPaths()[0]: generateValue(smallSecretSize)})
 		})
