@@ -18,7 +18,7 @@ Reads, group recoveries, `rebalance`, `node replace` and `status` each had a rul
 |Require 2 unsuspended groups with a confirmed state|Safe, but it asks for consent while the pair's other group is current. A false prompt teaches operators to pass the flag|
 |The rule of a read, with 6 members for each group|Chosen. One rule, and the prompt appears exactly when the survivors cannot prove the latest write|
 
-During a move the prompt tests both sets of primary groups. The target counts in the new set before it has inherited, because it has each write for which it voted. The new set also matters when the target is lost: the next move then forgets the source.
+During a move the prompt tests both sets of primary groups. The target first counted in the new set before it had inherited, which [was wrong](bugs/lost-site-prompt-misses-two-cases.md). The new set also matters when the target is lost: the next move then forgets the source.
 
 ## Checks
 

@@ -15,6 +15,6 @@
 
 The second becomes safe if a reader can tell that T has had no group recovery since the move began, for example from T's recovery generation in the move. That changes the map's format and the reader, and was not built.
 
-The prompt of `--lost-site` shares that blind spot: it counts a joining T as the holder of what T voted for. A loss there needs the disks of T, C and D, three of a range's four groups.
+For the same reason, `--lost-site` [asks for consent](lost-site-prompt-misses-two-cases.md) in this state.
 
 **Test.** `integration.TestRegionOutageBeforeAnInheritanceStopsReads` is expected to fail in its read.

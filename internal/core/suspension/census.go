@@ -99,11 +99,10 @@ func (c *Census) FindHolders(index placement.RangeIndex, primaries [placement.St
 	move, isMoving := c.clusterMap.FindMove(index)
 	for stripe, group := range primaries {
 		joinVersion := c.clusterMap.GetJoinVersion(index, stripe)
-		if isMoving && int(move.Stripe) == stripe {
-			// The target has each write for which it voted. The previous primary groups have the earlier ones.
-			if joinVersion = 0; group == move.From {
-				joinVersion = move.FromJoinVersion
-			}
+		// A target that has not inherited is no holder. It may have voted before it lost its disks, and then have
+		// recovered under a map without the key range.
+		if isMoving && int(move.Stripe) == stripe && group == move.From {
+			joinVersion = move.FromJoinVersion
 		}
 		if members := c.selectHeirs(group, joinVersion); members.Count() >= CurrentMemberCount {
 			current[stripe] = members

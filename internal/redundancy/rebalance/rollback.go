@@ -6,13 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
-// currencyProbeTimeout is the wait for the members of the remaining groups.
-const currencyProbeTimeout = 10 * time.Second
+const (
+	// currencyProbeTimeout is the wait for the members of the remaining groups.
+	currencyProbeTimeout  = 10 * time.Second
+	currencyProbeInterval = time.Second
+)
 
 // checkRollbackRisk applies [CheckGroupLoss] to the groups that next removes.
 func (r *runner) checkRollbackRisk(ctx context.Context, next *placement.Map) error {
@@ -20,6 +24,41 @@ func (r *runner) checkRollbackRisk(ctx context.Context, next *placement.Map) err
 	if r.AcceptsDataLoss || len(lost) == 0 {
 		return nil
 	}
+	getMember, err := r.pollMembers(ctx, next)
+	if err != nil {
+		return err
+	}
+	return CheckGroupLoss(r.current, lost, getMember)
+}
+
+// checkLostPairs repeats the check of [runner.checkRollbackRisk] under the published map, for the key ranges that
+// have lost two groups. Until their removal, those can become a pair, and acknowledge writes alone. The suspension of
+// the survivors shows that, and cannot close. Their votes must not be inherited without consent.
+func (r *runner) checkLostPairs(ctx context.Context) error {
+	hasLostPair := func(primaries [placement.StripeCount]placement.GroupID) bool {
+		return r.current.SelectRemovedStripes(primaries).Count() >= placement.SuspendedStripeCount
+	}
+	if r.AcceptsDataLoss || !slices.ContainsFunc(r.current.Ranges, hasLostPair) {
+		return nil
+	}
+	// The removal makes gateways change the suspension state, which is unconfirmed until they have installed it.
+	for deadline := time.Now().Add(currencyProbeTimeout); ; {
+		getMember, err := r.pollMembers(ctx, r.current)
+		if err != nil {
+			return err
+		}
+		err = checkHolders(r.current, suspension.NewCensus(r.current, getMember), hasLostPair)
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		if err := timing.SleepFor(ctx, currencyProbeInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// pollMembers asks the nodes of the current map that next does not remove. Its result is for [suspension.NewCensus].
+func (r *runner) pollMembers(ctx context.Context, next *placement.Map) (func(placement.NodeID) *suspension.Member, error) {
 	probeContext, cancel := context.WithTimeout(ctx, currencyProbeTimeout)
 	defer cancel()
 	nodes := slices.DeleteFunc(slices.Collect(r.current.AllNodes()), func(node placement.NodeID) bool {
@@ -35,11 +74,9 @@ func (r *runner) checkRollbackRisk(ctx context.Context, next *placement.Map) err
 		}
 	})
 	if ctx.Err() != nil {
-		return context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
-	return CheckGroupLoss(r.current, lost, func(node placement.NodeID) *suspension.Member {
-		return members[node.Group][node.Member]
-	})
+	return func(node placement.NodeID) *suspension.Member { return members[node.Group][node.Member] }, nil
 }
 
 // CheckGroupLoss returns [mapsync.ErrRollbackRisk] unless the groups outside lost prove that they hold each
@@ -56,9 +93,18 @@ func CheckGroupLoss(
 		}
 		return getMember(node)
 	})
+	return checkHolders(clusterMap, census, func(primaries [placement.StripeCount]placement.GroupID) bool {
+		return slices.ContainsFunc(primaries[:], isLost)
+	})
+}
+
+// checkHolders fails if census has no holder of the latest write among a set of voting groups that isSelected accepts.
+func checkHolders(
+	clusterMap *placement.Map, census *suspension.Census, isSelected func([placement.StripeCount]placement.GroupID) bool,
+) error {
 	for index := range placement.RangeIndex(len(clusterMap.Ranges)) {
 		for _, primaries := range clusterMap.ListVotingGroups(index) {
-			if !slices.ContainsFunc(primaries[:], isLost) {
+			if !isSelected(primaries) {
 				continue
 			}
 			if holders := census.FindHolders(index, primaries); holders.CountFewest() == 0 {
@@ -80,7 +126,7 @@ func newLossError(
 			others = append(others, group)
 		}
 	}
-	cause := fmt.Sprintf("the groups %v of key range %d are lost, down or catching up", others, index)
+	cause := fmt.Sprintf("the groups %v of key range %d are lost, down, joining or catching up", others, index)
 	if len(current) >= placement.AcceptGroupCount {
 		cause += fmt.Sprintf(", and the groups %v are suspended, or too few sites confirm that they are not", current)
 	}

@@ -119,6 +119,9 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 	// Nodes need ballots to return stripes and to fence abandoned items, also while no gateway runs.
 	defer delegation.StartWorker(s.coordinator)()
 	if err = r.publishChange(ctx, next); err == nil {
+		err = r.checkLostPairs(ctx)
+	}
+	if err == nil {
 		err = r.convergeMap(ctx)
 	}
 	if err == nil {
