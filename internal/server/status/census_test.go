@@ -131,8 +131,13 @@ func (c *rangeCase) losesWrite(lost placement.SiteSet) bool {
 		for _, group := range primaries {
 			sites = sites.Add(int(group))
 		}
-		if (sites&lost).Count() >= placement.WriteGroupCount ||
-			c.hasPairWrites && sites&suspendedRegion == suspendedRegion && sites&^suspendedRegion&^lost == 0 {
+		lacking := lost
+		if c.isJoining && sites&lost != 0 {
+			// The target may have lost its disks since it voted.
+			lacking = lacking.Add(int(c.clusterMap.Ranges[0][c.clusterMap.Moves[0].Stripe]))
+		}
+		if (sites&lacking).Count() >= placement.WriteGroupCount ||
+			c.hasPairWrites && sites&suspendedRegion == suspendedRegion && sites&^suspendedRegion&^lacking == 0 {
 			return true
 		}
 	}
@@ -143,7 +148,8 @@ func (c *rangeCase) losesWrite(lost placement.SiteSet) bool {
 func (c *rangeCase) canSurvivorsRead(lost placement.SiteSet) bool {
 	isLost := func(group placement.GroupID) bool { return lost.Contains(int(group)) }
 	for _, primaries := range c.clusterMap.ListVotingGroups(0) {
-		if slices.ContainsFunc(primaries[:], isLost) && !c.permitsRead(primaries, lost, func(int) bool { return true }) {
+		isHolder := func(stripe int) bool { return primaries != c.clusterMap.Ranges[0] || c.isVoter(stripe, lost) }
+		if slices.ContainsFunc(primaries[:], isLost) && !c.permitsRead(primaries, lost, isHolder) {
 			return false
 		}
 	}

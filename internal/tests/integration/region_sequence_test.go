@@ -12,6 +12,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/embedded"
@@ -117,7 +118,13 @@ func TestRegionOutageBeforeAnInheritanceStopsReads(t *testing.T) {
 		report.Summarize(time.Now())
 		require.Less(t, *report.ReadableFraction, 1.0)
 
-		c.verifyRebuild(operator.runUntil(lostRegion, nil))
+		// The target may have voted, and have lost its disks since.
+		err = operator.runSession(func(session *rebalance.Session) error {
+			_, err := session.Run(t.Context(), rebalance.Options{Change: lostRegion, BytesPerSecond: 1, BatchRangeCount: 1, StallTimeout: 1})
+			return err
+		})
+		require.ErrorIs(t, err, mapsync.ErrRollbackRisk)
+		c.verifyRebuild(operator.runUntil(rebalance.Change{Lost: lostRegion.Lost, AcceptsDataLoss: true}, nil))
 		c.verifySecrets(c.client, secrets)
 	})
 }
