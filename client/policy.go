@@ -62,13 +62,26 @@ const (
 	policyFieldCount
 )
 
-func (f policyField) getKey() signedset.Key {
-	return signedset.Key{Kind: signedset.KindPolicy, Subject: signedset.Subject{byte(f)}}
+// policyClock is the second byte of a subject, and names the source of its versions. The values are part of the format.
+//
+// Invariant: no entry of an earlier release outranks a change of this one. It may be dated in the future, so that a
+// change whose read has missed it could not exceed its version.
+type policyClock uint8
+
+const (
+	// clockOfWriter is that of earlier releases. Such an entry applies until the field has one of clockOfSites.
+	clockOfWriter policyClock = iota
+	clockOfSites
+	policyClockCount
+)
+
+func (f policyField) getKey(clock policyClock) signedset.Key {
+	return signedset.Key{Kind: signedset.KindPolicy, Subject: signedset.Subject{byte(f), byte(clock)}}
 }
 
 // readValue returns 0 if set lacks f, and at most limit.
 func (f policyField) readValue(set *signedset.Replica, limit uint64) (value uint64) {
-	if entry := set.GetEntry(f.getKey()); entry != nil {
+	if entry := cmp.Or(set.GetEntry(f.getKey(clockOfSites)), set.GetEntry(f.getKey(clockOfWriter))); entry != nil {
 		value, _ = binary.Uvarint(entry.Payload)
 	}
 	return min(value, limit)
@@ -78,7 +91,7 @@ func (f policyField) planEntry(set *signedset.Replica, siteTime time.Time, value
 	// The read may have missed an interrupted change, but the sites' time exceeds its version. A version from
 	// one fast clock would outrank the later changes.
 	version := max(getPolicyVersion(set)+1, uint64(max(siteTime.UnixMilli(), 0)))
-	return signedset.Content{Key: f.getKey(), Version: version, Payload: binary.AppendUvarint(nil, value)}
+	return signedset.Content{Key: f.getKey(clockOfSites), Version: version, Payload: binary.AppendUvarint(nil, value)}
 }
 
 func (c *Client) decodePolicy(set *signedset.Replica) Policy {
@@ -106,8 +119,10 @@ func (c *Client) GetPolicy(ctx context.Context, maxAge time.Duration) (Policy, e
 // getPolicyVersion returns the highest version of the fields in set. Each change exceeds the one that it has read.
 func getPolicyVersion(set *signedset.Replica) (version uint64) {
 	for field := range policyFieldCount {
-		if entry := set.GetEntry(field.getKey()); entry != nil {
-			version = max(version, entry.Version)
+		for clock := range policyClockCount {
+			if entry := set.GetEntry(field.getKey(clock)); entry != nil {
+				version = max(version, entry.Version)
+			}
 		}
 	}
 	return version

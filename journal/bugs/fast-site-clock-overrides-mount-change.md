@@ -8,4 +8,4 @@
 
 **Test.** `signedset.TestVersionTimeFollowsNoFastSite` covers the choice of the time. Only the script covers its use in `UpdatePolicy`, because the processes of a test share one clock.
 
-**Cost.** One more read for each change, of 0.5 s while sites disagree. An entry that an earlier release has dated in the future stays.
+**Cost.** One more read for each change, of 0.5 s while sites disagree. An entry that an earlier release has dated in the future needed [another fix](future-dated-mount-entry-stays.md).

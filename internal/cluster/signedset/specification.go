@@ -29,6 +29,7 @@ package signedset
 //     generation.
 //   - Kind 9, policy. Subject: First byte: 0 for max_versions, 1 for cas_required, 2 for the retention in
 //     microseconds. Version: As for a role. Payload: The value; 0 is the default.
+//     The second byte of the subject is 1. An entry with 0, of an earlier release, applies only without that.
 //
 // # Token table of earlier releases
 //
