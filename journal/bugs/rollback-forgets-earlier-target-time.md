@@ -1,9 +1,15 @@
-# A path records only its last rollback (open)
+# A rollback to another time hid an earlier run
 
 **Found by** a model, by reading the code.
 
-**Symptom.** A rollback deletes or undeletes a path, a rollback to another time changes it again, and a client puts. A repetition of the first rollback then replaces that put without `--overwrite`. It prints the path, and the put stays in the history if `max_versions` exceeds 1.
+**Symptom.** A rollback deleted or undeleted a path, a rollback to another time changed it again, and a client put. A repetition of the first rollback then replaced that put without `--overwrite`.
 
-**Cause.** The record has one target time. Only a retained copy shows an earlier run.
+**Cause.** The record has one target time, and any bounded list of them only needs more runs.
 
-**State.** Not fixed: any bounded list of target times only needs more runs. `rollback.TestRollbackToAnotherTimeHidesAnEarlierRun` shows it.
+**Fix.** No list is needed. A run follows its target time, so only a rollback that changed the path after that time can hide one. If a client has changed the path since such a rollback, the path needs `--overwrite`.
+
+**Cost.** So does a first run to an earlier time, which would undo the same put. An undelete has no recorded time, so a path that a rollback has undeleted needs the flag until a put precedes the target time.
+
+**Limit.** A rollback that `--overwrite` has let undelete its own copy is dated by that copy.
+
+**Tests.** `rollback.TestRollbackToAnotherTimeHidesNoEarlierRun`, `rollback.TestRollbackThatCanHideNoRunBlocksNoOther`.

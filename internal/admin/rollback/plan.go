@@ -73,8 +73,36 @@ func planStep(path string, history *client.History, options *Options) (Step, err
 	if hasEarlierRun && !options.OverwritesLaterWrites {
 		err = fmt.Errorf("%w: an earlier run has left it at version %d, and a put, a delete or an undelete has followed; "+
 			"--overwrite changes it again", client.ErrConflict, earlier.Version)
+	} else if err == nil && !options.OverwritesLaterWrites && mayHideEarlierRun(path, history, options.TargetTime) {
+		err = fmt.Errorf("%w: a rollback to %s, which may have followed a run of this one, has left it at version %d, and a put, "+
+			"a delete or an undelete has followed; --overwrite changes it again",
+			client.ErrConflict, history.LastRollback.TargetTime.Format(time.RFC3339Nano), history.LastRollback.Version)
 	}
 	return step, err
+}
+
+// mayHideEarlierRun reports whether a client has changed the path since a rollback to another time, whose record may
+// have replaced that of a run to targetTime.
+//
+// Invariant: a run follows its target time. So a rollback whose change precedes targetTime hides no run to it.
+func mayHideEarlierRun(path string, history *client.History, targetTime time.Time) bool {
+	last, latest := history.LastRollback, &history.Versions[0]
+	if last.TargetTime.IsZero() || last.TargetTime.UnixMicro() == targetTime.UnixMicro() ||
+		last.Version == latest.Version && last.IsDeleted != latest.IsReadable() {
+		return false
+	}
+	precedesTarget := func(version client.VersionInfo) bool {
+		switch {
+		case version.Version != last.Version:
+			return version.Version > last.Version && isPutBy(&version, targetTime)
+		case last.IsDeleted:
+			return !version.IsReadable() && !version.DeletedAt.After(targetTime)
+		default:
+			// No time of an undelete is recorded.
+			return version.IsRollbackCopy(path, last.TargetTime) && isPutBy(&version, targetTime)
+		}
+	}
+	return !slices.ContainsFunc(history.Versions, precedesTarget)
 }
 
 // findEarlierRun returns the state in which a rollback to targetTime has left the path. If an earlier release has

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 func TestPlanStep(t *testing.T) {
@@ -144,7 +143,7 @@ func TestPlanFailsOnlyWithinTheTimeErrorOfAFailover(t *testing.T) {
 	}
 }
 
-func TestRollbackToAnotherTimeHidesAnEarlierRun(t *testing.T) {
+func TestRollbackToAnotherTimeHidesNoEarlierRun(t *testing.T) {
 	firstTime := time.Unix(1000, 0)
 	// The first run has undeleted version 1, and a client has put version 2.
 	history := client.History{
@@ -154,7 +153,21 @@ func TestRollbackToAnotherTimeHidesAnEarlierRun(t *testing.T) {
 	_, err := planStep("", &history, &Options{TargetTime: firstTime})
 	require.ErrorIs(t, err, client.ErrConflict)
 	history.LastRollback = client.Rollback{TargetTime: time.Unix(400, 0), Version: 1, IsDeleted: true}
-	step, err := planStep("", &history, &Options{TargetTime: firstTime})
-	knownbugtest.ExpectSymptom(t, "rollback-forgets-earlier-target-time", err == nil && step.Outcome == OutcomeRestored,
-		"the repeated run plans %q, with the error %v", step.Outcome, err)
+	_, err = planStep("", &history, &Options{TargetTime: firstTime})
+	require.ErrorIs(t, err, client.ErrConflict)
+	step, err := planStep("", &history, &Options{TargetTime: firstTime, OverwritesLaterWrites: true})
+	require.NoError(t, err)
+	require.Equal(t, OutcomeRestored, step.Outcome)
+}
+
+func TestRollbackThatCanHideNoRunBlocksNoOther(t *testing.T) {
+	versions := []client.VersionInfo{
+		{Version: 3, PutAt: time.Unix(3000, 0)}, {Version: 2, PutAt: time.Unix(2000, 0)}, {Version: 1, PutAt: time.Unix(500, 0)},
+	}
+	for name, lastVersion := range map[string]uint64{"it precedes the target time": 1, "no change has followed it": 3} {
+		history := client.History{Versions: versions, LastRollback: client.Rollback{TargetTime: time.Unix(400, 0), Version: lastVersion}}
+		step, err := planStep("", &history, &Options{TargetTime: time.Unix(2500, 0)})
+		require.NoError(t, err, name)
+		require.EqualValues(t, 2, step.SourceVersion, name)
+	}
 }
