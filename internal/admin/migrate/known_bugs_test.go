@@ -72,13 +72,6 @@ func TestShardWithoutTheOtherSegmentsAcceptsAnUnmatchedSelection(t *testing.T) {
 	knownbugtest.ExpectSymptom(t, "unchecked-backup-arguments", err == nil, "the import returned %v", err)
 }
 
-func TestWhollyFilteredPageEndsAVaultDirectory(t *testing.T) {
-	vault := &mockVault{paths: []string{"a", "b", "hidden-1", "hidden-2", "z"}, paginationLimit: 2}
-	lines, _ := vault.importSecrets(t, VaultOptions{})
-	knownbugtest.ExpectSymptom(t, "filtered-page-ends-vault-directory", slices.Equal(lines, []string{"create a", "create b"}),
-		"results %q", lines)
-}
-
 // readRecordingStore records the latest version that each read has found.
 type readRecordingStore struct {
 	Store

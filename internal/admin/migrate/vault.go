@@ -23,6 +23,9 @@ const (
 	maxReadSize = 2 * maxRecordSize
 )
 
+var errPageLimit = errors.New("the policy of VAULT_TOKEN has a pagination_limit, so a filter of its listings can end a directory " +
+	"undetectably; use a token without that limit, or accept that with --drop-metadata " + MetadataUnlistedKeys)
+
 // VaultOptions names a KV version 2 mount of a Vault or OpenBao server.
 type VaultOptions struct {
 	Limits
@@ -217,10 +220,15 @@ func (s *VaultSource) listKeys(ctx context.Context, directory, after string, lim
 	response, err := s.connection.getData(ctx, s.mount+"metadata/"+directory, query, maxListSize, &page)
 	switch {
 	case limit > 0 && errors.Is(err, client.ErrPermissionDenied):
-		if page, err = s.listKeys(ctx, directory, after, 0); err == nil {
-			s.hasPageLimit.Store(true)
+		if page, err = s.listKeys(ctx, directory, after, 0); err != nil {
+			return page, err
 		}
-		return page, err
+		s.hasPageLimit.Store(true)
+		// No response tells a wholly filtered page from the end of its directory.
+		if !slices.Contains(s.options.DroppedMetadata, MetadataUnlistedKeys) {
+			return vaultPage{}, errPageLimit
+		}
+		return page, nil
 	case err != nil:
 		return page, err
 	}

@@ -22,11 +22,13 @@ const (
 	MetadataCustom = "custom_metadata"
 	// MetadataVersions is a max_versions above [client.MaxVersionLimit], or an earlier version that cannot be kept.
 	MetadataVersions = "versions"
+	// MetadataUnlistedKeys is the keys after a page that a policy has both limited and wholly filtered.
+	MetadataUnlistedKeys = "unlisted_keys"
 )
 
 // ListMetadataNames returns the valid elements of [VaultOptions.DroppedMetadata].
 func ListMetadataNames() []string {
-	return []string{MetadataExpiry, MetadataCASRequired, MetadataCustom, MetadataVersions}
+	return []string{MetadataExpiry, MetadataCASRequired, MetadataCustom, MetadataVersions, MetadataUnlistedKeys}
 }
 
 // vaultSettings is a mount's configuration, or a secret's metadata.

@@ -164,6 +164,22 @@ func TestVaultListingContinuesAfterAFilteredPage(t *testing.T) {
 	}
 }
 
+func TestPageLimitThatCanHideKeysNeedsConsent(t *testing.T) {
+	vault := &mockVault{paths: []string{"a", "b", "hidden-1", "hidden-2", "z"}, paginationLimit: 2}
+	source, err := vault.openSource(t, VaultOptions{})
+	require.NoError(t, err)
+	_, _, _, err = runImport(t, Importer{Limits: testLimits, Store: new(clienttest.MemoryStore)}, source.ReadRecords, Position{})
+	require.ErrorIs(t, err, errPageLimit)
+
+	lines, warnings := vault.importSecrets(t, VaultOptions{DroppedMetadata: []string{MetadataUnlistedKeys}})
+	require.Equal(t, []string{"create a", "create b"}, lines)
+	require.Len(t, warnings, 1)
+
+	vault.paginationLimit = 0
+	lines, _ = vault.importSecrets(t, VaultOptions{})
+	require.Equal(t, []string{"create a", "create b", "create z"}, lines)
+}
+
 func TestVaultMetadataIsNeverLostSilently(t *testing.T) {
 	vault := &mockVault{paths: []string{"cas", "custom", "expiring", "future", "plain"}, members: map[string]object{
 		"metadata/cas": {"cas_required": true}, "data/custom": {"custom_metadata": object{"owner": "a"}, "version": 2},
