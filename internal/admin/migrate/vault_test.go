@@ -159,7 +159,11 @@ func TestVaultListingContinuesAfterAFilteredPage(t *testing.T) {
 		"empty page":       {paths: slices.Concat(generatePaths("0hidden", vaultPageSize), []string{"a", "b", "z"})},
 		"pagination_limit": {paths: []string{"a", "a-hidden", "b", "hidden", "z"}, paginationLimit: 2},
 	} {
-		lines, _ := vault.importSecrets(t, VaultOptions{})
+		var options VaultOptions
+		if vault.paginationLimit > 0 {
+			options.DroppedMetadata = []string{MetadataUnlistedKeys}
+		}
+		lines, _ := vault.importSecrets(t, options)
 		require.Equal(t, []string{"create a", "create b", "create z"}, lines, name)
 	}
 }
