@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
 // MaxImportedVersion bounds the number that [Client.PutImported] keeps.
@@ -36,11 +37,11 @@ type Condition struct {
 // PutIf is [Client.Put] if path meets condition. Otherwise it returns a [*ConflictError].
 // Once it has succeeded, no write of path that had returned [ErrIndeterminate] before the call takes effect later.
 func (c *Client) PutIf(ctx context.Context, path string, value []byte, condition Condition) (Metadata, error) {
-	return c.runConditionalPut(ctx, path, value, register.Command{}, condition)
+	return c.runConditionalPut(ctx, path, value, register.Command{}, condition, nil)
 }
 
-// PutImported is [Client.PutIf] for a copy from another store, which keeps the number and the creation time in
-// original. It also returns a [*ConflictError] unless that number exceeds the latest version of path.
+// PutImported is [Client.PutIf] for a copy from another store, which keeps the number, the creation time and
+// IsSuperseded of original. It also returns a [*ConflictError] unless that number exceeds the latest version.
 func (c *Client) PutImported(
 	ctx context.Context, path string, value []byte, original Metadata, condition Condition,
 ) (Metadata, error) {
@@ -48,13 +49,18 @@ func (c *Client) PutImported(
 		return Metadata{}, fmt.Errorf("%w: the imported version is %d, expected 1 to %d",
 			ErrInvalidSetting, original.Version, MaxImportedVersion)
 	}
+	var changeID func(sharing.WriteID) sharing.WriteID
+	if original.IsSuperseded {
+		changeID = markSuperseded
+	}
 	return c.runConditionalPut(ctx, path, value, register.Command{
 		ImportedVersion: original.Version, ImportedAt: register.Timestamp(max(original.CreatedAt.UnixMicro(), 0)),
-	}, condition)
+	}, condition, changeID)
 }
 
 func (c *Client) runConditionalPut(
 	ctx context.Context, path string, value []byte, command register.Command, condition Condition,
+	changeID func(sharing.WriteID) sharing.WriteID,
 ) (Metadata, error) {
 	if condition.State > StatePurgedAsUnwritten {
 		return Metadata{}, fmt.Errorf("condition state is %d, expected at most %d", condition.State, StatePurgedAsUnwritten)
@@ -65,5 +71,5 @@ func (c *Client) runConditionalPut(
 	} else {
 		command.HasCondition, command.ExpectedVersion = true, condition.Version
 	}
-	return c.runPut(ctx, path, command, value, nil)
+	return c.runPut(ctx, path, command, value, changeID)
 }

@@ -121,10 +121,12 @@ func newVersionInfo(value *register.Value) VersionInfo {
 // GetVersion is [Client.Get] for one version, or for the latest if version is 0. A replaced version also needs the
 // history right. It fails with [ErrNotFound] if the version is deleted, no longer retained or not yet written.
 func (c *Client) GetVersion(ctx context.Context, path string, version uint64) (Secret, error) {
+	if version == 0 {
+		return c.Get(ctx, path)
+	}
 	denial := c.checkRights(access.History, path)
-	isPlainRead := version == 0 || denial != nil
 	result, err := c.runRead(ctx, path, func(ctx context.Context) *register.ReaderResult {
-		if isPlainRead {
+		if denial != nil {
 			return c.readLatest(ctx, path)
 		}
 		return c.coordinator.ReadVersion(ctx, path, version, false)
@@ -136,7 +138,7 @@ func (c *Client) GetVersion(ctx context.Context, path string, version uint64) (S
 	if result.State != nil {
 		latest = &result.State.Value
 	}
-	if version == 0 || version == result.Value.Version {
+	if version == result.Value.Version {
 		return c.openSecret(path, result, false)
 	}
 	switch clear(result.Secret); {
@@ -157,11 +159,12 @@ func (c *Client) GetForUpdate(ctx context.Context, path string) (secret Secret, 
 		return Secret{}, false, err
 	}
 	secret, history, err := c.GetWithHistory(ctx, path)
+	secret, err = refuseSuperseded(path, &secret, err)
 	return secret, policy.RequiresCAS || history.Settings.RequiresCAS, err
 }
 
 // GetWithHistory is [Client.Get] and [Client.GetHistory] in one read. The history is also valid with [ErrNotFound]
-// and with an [*UnreadableError].
+// and with an [*UnreadableError]. It also returns a version that fails [Secret.CheckLatest].
 func (c *Client) GetWithHistory(ctx context.Context, path string) (Secret, History, error) {
 	result, err := c.runRead(ctx, path, func(ctx context.Context) *register.ReaderResult {
 		return c.coordinator.ReadVersion(ctx, path, 0, false)

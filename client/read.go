@@ -22,7 +22,8 @@ func (c *Client) Get(ctx context.Context, path string) (Secret, error) {
 	if err != nil {
 		return newEmptySecret(getUnreadableRevision(err)), err
 	}
-	return c.openSecret(path, result, false)
+	secret, err := c.openSecret(path, result, false)
+	return refuseSuperseded(path, &secret, err)
 }
 
 // newEmptySecret returns the result of a read that has established revision, but returns an error.
@@ -125,5 +126,6 @@ func (c *Client) openSecret(path string, result *register.ReaderResult, includes
 		return newEmptySecret(metadata.Revision),
 			&UnreadableError{Version: value.Version, Revision: metadata.Revision, Cause: err}
 	}
+	metadata.IsSuperseded = markSuperseded(value.GetPayloadWriteID()) == value.GetPayloadWriteID()
 	return Secret{Metadata: metadata, Value: envelope.Value, WriterKeyID: envelope.KeyID.String()}, nil
 }

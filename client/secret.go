@@ -26,6 +26,9 @@ type Metadata struct {
 	Revision Revision
 	// CustomMetadata is that of the path at the time of the operation.
 	CustomMetadata CustomMetadata
+	// IsSuperseded is true if an import has copied this version from a store that has a later one. While it is the
+	// latest here, only [Client.GetWithHistory] and a read by its number return it.
+	IsSuperseded bool
 }
 
 // Secret is one version of a path.

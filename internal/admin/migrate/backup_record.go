@@ -61,6 +61,10 @@ func (r *backupRecord) getObservedState() observedState {
 // an unreadable record, which has what the read has established.
 func readBackupRecord(ctx context.Context, store Store, path string) (*backupRecord, error) {
 	secret, history, err := store.GetWithHistory(ctx, path)
+	if refusal := secret.CheckLatest(path); refusal != nil {
+		clear(secret.Value)
+		secret, err = client.Secret{}, refusal
+	}
 	deleted, isDeleted := errors.AsType[*client.DeletedError](err)
 	record := &backupRecord{
 		Path: path, Version: secret.Version, CreatedTime: secret.CreatedAt, Value: secret.Value, IsDeleted: err != nil,

@@ -3,14 +3,12 @@ package migrate
 import (
 	"context"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
@@ -70,24 +68,4 @@ func TestShardWithoutTheOtherSegmentsAcceptsAnUnmatchedSelection(t *testing.T) {
 	source := c.openSource(ChainOptions{Shard: parseShard(t, "1/2"), Selection: Selection{"typo"}})
 	_, _, _, err := runImport(t, Importer{Store: c}, source, Position{})
 	knownbugtest.ExpectSymptom(t, "unchecked-backup-arguments", err == nil, "the import returned %v", err)
-}
-
-// readRecordingStore records the latest version that each read has found.
-type readRecordingStore struct {
-	Store
-	versions []uint64
-}
-
-func (s *readRecordingStore) GetWithHistory(ctx context.Context, path string) (client.Secret, client.History, error) {
-	secret, history, err := s.Store.GetWithHistory(ctx, path)
-	s.versions = append(s.versions, secret.Version)
-	return secret, history, err
-}
-
-func TestReaderSeesAnEarlierVersionDuringItsImport(t *testing.T) {
-	vault, importer := historyVault{versions: map[string]string{"a": "rr"}}, newVersionImporter(t, 3)
-	store := &readRecordingStore{Store: importer.Store}
-	importer.Store = store
-	require.Equal(t, "create a", vault.importSecrets(t, importer))
-	knownbugtest.ExpectSymptom(t, "import-exposes-earlier-version", slices.Contains(store.versions, 1), "versions %v", store.versions)
 }

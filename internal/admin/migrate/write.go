@@ -100,7 +100,7 @@ func (w *secretWrite) readPath(ctx context.Context) (pathState, error) {
 	state := pathState{
 		observedState: newObservedState(history, deleted), revision: history.Revision, mountVersionLimit: w.MountVersionLimit,
 		hasSecret: err == nil || isUnreadable, isDeleted: isDeleted, isErased: isDeleted && deleted.Kind != client.DeletionSoft,
-		isEqual: err == nil && subtle.ConstantTimeCompare(current.Value, w.record.Value) == 1,
+		isEqual: err == nil && !current.IsSuperseded && subtle.ConstantTimeCompare(current.Value, w.record.Value) == 1,
 		isEarlier: slices.ContainsFunc(w.record.earlierVersions, func(earlier client.Secret) bool {
 			return earlier.Version == current.Version && subtle.ConstantTimeCompare(current.Value, earlier.Value) == 1
 		}),
@@ -184,7 +184,9 @@ func (w *secretWrite) putVersion(ctx context.Context, earlier *client.Secret, st
 	condition, written := client.RequireRevision(state.revision), client.Metadata{}
 	switch {
 	case earlier != nil:
-		_, err = w.Store.PutImported(ctx, w.path, earlier.Value, earlier.Metadata, condition)
+		original := earlier.Metadata
+		original.IsSuperseded = true
+		_, err = w.Store.PutImported(ctx, w.path, earlier.Value, original, condition)
 	case w.KeepsVersions:
 		written, err = w.Store.PutImported(ctx, w.path, w.record.Value, w.record.original, condition)
 	default:

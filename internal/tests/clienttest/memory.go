@@ -16,7 +16,8 @@ import (
 
 type storedVersion struct {
 	client.VersionInfo
-	value []byte
+	value        []byte
+	isSuperseded bool
 }
 
 type record struct {
@@ -90,6 +91,9 @@ func (s *MemoryStore) GetVersion(_ context.Context, path string, version uint64)
 		secret, err = r.readVersion(version)
 		return err
 	})
+	if refusal := secret.CheckLatest(path); refusal != nil && version == 0 {
+		return client.Secret{}, refusal
+	}
 	return secret, err
 }
 
@@ -114,6 +118,7 @@ func (r *record) readVersion(version uint64) (client.Secret, error) {
 	if !found.IsReadable() {
 		return empty, &client.DeletedError{Metadata: metadata, DeletedAt: found.DeletedAt, Kind: found.Deletion}
 	}
+	metadata.IsSuperseded = found.isSuperseded
 	return client.Secret{Metadata: metadata, Value: bytes.Clone(found.value)}, nil
 }
 
@@ -195,7 +200,7 @@ func (s *MemoryStore) storeValue(
 			r.versions[0].ReplacedAt = info.PutAt
 		}
 		limit := uint64(s.getPolicyLocked().GetVersionLimit(r.settings))
-		r.versions = slices.DeleteFunc(slices.Insert(r.versions, 0, storedVersion{info, bytes.Clone(value)}),
+		r.versions = slices.DeleteFunc(slices.Insert(r.versions, 0, storedVersion{info, bytes.Clone(value), original.IsSuperseded}),
 			func(v storedVersion) bool { return info.Version-v.Version >= limit })
 		r.advanceRevision()
 		metadata = r.getMetadata(info)
