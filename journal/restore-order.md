@@ -18,7 +18,7 @@ A file has every write that was acknowledged before it started, so each segment 
 |The highest ballot of a segment|A client's clock sets it|
 |**The median of the host's clock and each answering site's median**|Chosen. The digest request already reaches a read quorum|
 
-A read quorum has only two sites, so the host is the third vote. A node's offset counts only as far as the round trip proves it, so right clocks leave the host's time unchanged. If the host and one of only two answering sites share a wrong time source, they decide; then only the second guard remains. A full backup of format 3 from a slow clock stays undetectable.
+A read quorum has only two sites, so the host is the third vote. A node's offset counts only as far as the round trip proves it, so right clocks leave the host's time unchanged. If the host and one of only two answering sites share a wrong time source, they decide; then only the second guard remains. A full backup of format 3 from a slow clock shows only in [its records](bugs/restore-misorders-chains.md).
 
 ## Other chains
 

@@ -1,11 +1,17 @@
-# Open: a restore of several chains can prefer older data
+# A restore of several chains preferred older data
 
-**Found by** the model that rewrote the restore and by its model tester, by reading. The restore exits with 0 in each case.
+**Found by** the model that rewrote the restore and by its model tester, by reading. The restore exited with 0 in each case.
 
-- A full backup of format 3 from a slow clock loses against an earlier chain.
-- An increment follows a wipe, and its predecessor of format 3 hides a later backup of format 3 in another chain.
-- The exporting host and one of only two answering sites share a wrong clock.
+- A full backup of format 3 from a slow clock lost against an earlier chain.
+- An increment followed a wipe, and its predecessor of format 3 hid a later backup of format 3 in another chain.
+- The exporting host and one of only two answering sites shared a wrong clock.
 
-**Not fixed.** Format 3 has only one host's time, and nothing that orders two histories of a path. Trusting that time in the second case would let one slow clock cause stale secrets without any wipe. See [the options](../restore-order.md). Naming the directories of one chain avoids all three.
+**Cause.** Only [clocks](../restore-order.md) ordered two chains.
 
-**Test.** `migrate.TestChainsOfFormat3CanHideNewerData`, which is expected to fail, has the first two.
+**Fix.** The records are a second witness. If a chain that is dated earlier has a higher version of a path, a deletion of its version, or a later creation time in what may be another history, the path is named and not restored. The exit code is 4, and naming one chain restores it. Choosing the other record instead would be wrong after a wipe.
+
+**Cost.** Older chains are decoded once more. A path that was undeleted between two chains, or lost in a wipe between two of format 3, is named too.
+
+**Limit.** Behind a wrong clock, the records do not show a change of the settings alone, an undelete, or a deletion after a wipe.
+
+**Tests.** `migrate.TestChainsOfFormat3HideNoNewerData`, `migrate.TestSharedWrongClockHidesNoNewerData`.

@@ -40,9 +40,10 @@ func (c *Chain) ReadRecords(ctx context.Context, start Position, emit func(Recor
 // segmentReader emits one record for each path of a segment, and an error for what the selected backup lacks.
 type segmentReader struct {
 	segmentHistory
-	matcher     *pathMatcher
-	emit        func(Record) error
-	laterStates map[pathDigest][]observedState
+	matcher       *pathMatcher
+	emit          func(Record) error
+	laterStates   map[pathDigest][]observedState
+	olderVersions map[pathDigest]savedVersion
 	// A path is in skippedPaths from the record of an export that has skipped it until its next record with a state.
 	finishedPaths, skippedPaths map[pathDigest]bool
 	// settingsRecords holds the newest record of each path that the cluster had only configured. After a wipe, an
@@ -55,12 +56,18 @@ func (c *Chain) readSegmentRecords(segment segmentHistory, matcher *pathMatcher,
 	if err != nil {
 		return err
 	}
+	olderVersions, err := c.readOlderVersions(segment)
+	if err != nil {
+		return err
+	}
 	if ranges := segment.selected.trailer.UnlistedRanges; len(ranges) > 0 {
 		if err := emit(Record{Path: segment.selected.name, isFromChain: true, Err: newUnlistedRangesError(ranges)}); err != nil {
 			return err
 		}
 	}
-	reader := segmentReader{segment, matcher, emit, laterStates, map[pathDigest]bool{}, map[pathDigest]bool{}, map[string]Record{}}
+	reader := segmentReader{
+		segment, matcher, emit, laterStates, olderVersions, map[pathDigest]bool{}, map[pathDigest]bool{}, map[string]Record{},
+	}
 	links := segment.selected.listLinks()
 	for index, file := range slices.Concat(segment.restored, segment.older) {
 		isLink, isOlder := slices.Contains(links, file), index >= len(segment.restored)
@@ -117,6 +124,11 @@ func (r *segmentReader) addRecord(stored *backupRecord, file *chainFile, isOlder
 		delete(r.settingsRecords, stored.Path)
 	default:
 		r.finishedPaths[digest] = true
+	}
+	if older, isFound := r.olderVersions[digest]; isFound && isEmitted && !isOlder && record.Err == nil &&
+		older.mayFollow(newSavedVersion(stored, file)) {
+		clear(record.Value)
+		record.Value, record.Err = nil, errContradictedOrder
 	}
 	if isEmitted && r.matcher.matchPath(stored.Path) {
 		return r.emit(record)

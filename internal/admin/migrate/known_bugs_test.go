@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"testing"
-	"time"
 
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
@@ -30,23 +29,6 @@ func TestDestroyedCopyAfterAReturnToSnapshotsIsRestored(t *testing.T) {
 	}
 	lines := listResults(t, Importer{Store: c, ShouldOverwrite: true}, source)
 	knownbugtest.ExpectSymptom(t, "restore-revives-copy-after-snapshots", describeStore(t, c) == "a=leaked", "results %q", lines)
-}
-
-func TestChainsOfFormat3CanHideNewerData(t *testing.T) {
-	c := newMockCluster(t)
-	c.takeBackup("first", "", "a=1")
-	c.takeBackup("slow-clock", "", "a=2")
-	c.convertToFormat3("slow-clock", -time.Hour)
-	c.takeBackup("other-chain", "", "a=3")
-	c.wipeDisks()
-	c.takeBackup("second", "first")
-	for _, name := range []string{"first", "other-chain", "second"} {
-		c.convertToFormat3(name, 0)
-	}
-	for _, names := range [][]string{{"first", "slow-clock"}, {"first", "other-chain", "second"}} {
-		restored := c.describeRestore(ChainOptions{}, names...)
-		knownbugtest.ExpectSymptom(t, "restore-misorders-chains", restored == "a=1", "%q yield %q", names, restored)
-	}
 }
 
 func TestIncrementOfFormat3AcceptsAnotherRecipient(t *testing.T) {

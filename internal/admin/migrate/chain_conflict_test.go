@@ -1,0 +1,45 @@
+package migrate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+)
+
+// verifyContradiction requires that a restore of names creates the path b, and names the path a.
+func (c *mockCluster) verifyContradiction(names ...string) {
+	c.t.Helper()
+	chain, err := c.openChain(ChainOptions{}, names...)
+	require.NoError(c.t, err)
+	require.Equal(c.t, []string{"create b", `"a": ` + errContradictedOrder.Error()}, listResults(c.t, Importer{}, chain.ReadRecords), names)
+}
+
+func TestChainsOfFormat3HideNoNewerData(t *testing.T) {
+	c := newMockCluster(t)
+	c.applyChanges("b=1")
+	c.takeBackup("first", "", "a=1")
+	c.takeBackup("slow-clock", "", "a=2")
+	c.convertToFormat3("slow-clock", -time.Hour)
+	c.takeBackup("other-chain", "", "a=3")
+	c.wipeDisks()
+	c.takeBackup("second", "first")
+	for _, name := range []string{"first", "other-chain", "second"} {
+		c.convertToFormat3(name, 0)
+	}
+	c.verifyContradiction("first", "slow-clock")
+	c.verifyContradiction("first", "other-chain", "second")
+	require.Equal(t, "a=2 b=1", c.describeRestore(ChainOptions{}, "slow-clock"))
+	require.Equal(t, "a=3 b=1", c.describeRestore(ChainOptions{}, "first", "other-chain"))
+}
+
+func TestSharedWrongClockHidesNoNewerData(t *testing.T) {
+	c := newMockCluster(t)
+	c.applyChanges("b=1")
+	c.takeBackup("first", "", "a=1")
+	c.getNodeTime = func(placement.NodeID) time.Time { return time.Now().Add(-year) }
+	c.takeBackup("slow-clocks", "", "a=2")
+	c.verifyContradiction("first", "slow-clocks")
+}
