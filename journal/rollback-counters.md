@@ -21,6 +21,7 @@ A node raises its counter only after its commits have changed, so an idle cluste
 ## What the first plan lacked
 
 - A donor can catch up, and announce, between its pull and the query of a recovery. In a restart of the whole cluster that would be common. Asking first would miss a witness that starts during the pulls. A witness therefore keeps the counter of the previous life too.
+- A snapshot between a commit and its counter lacks nothing, but counted as restored. An announcement now also has a hash of the commits.
 - An outage of the witness would have ended the refusal without consent. A restored node now stores the proof until it has caught up.
 - The test that first showed the bug takes the snapshots, puts and crashes within one interval. Only its handoff group has evidence, so a recovery merges the commits of those groups. It asks only for key ranges with a handoff, because a group keeps all records of its former ranges.
 

@@ -50,11 +50,11 @@ func (d *DiskState) Code(c *codec.Codec) {
 type rollbackCounter struct {
 	mutex sync.Mutex
 	saved DiskState
-	// initialCounter is the counter with which this life started.
-	initialCounter uint64
+	// initialCounter and initialCommitHash describe the disk with which this life started. They are constant.
+	initialCounter, initialCommitHash uint64
 
-	// The other fields belong to [Service.AnnounceCounter]. durableCounter follows the commits of commitHash.
-	durableCounter, commitHash uint64
+	// The other fields belong to [Service.AnnounceCounter]. durable has the latest counter that it has synced.
+	durable CounterAnnouncement
 	// announced holds the latest counter that each site has received.
 	announced map[int]uint64
 	nextSite  int
@@ -65,6 +65,7 @@ func (s *Service) loadCounter() {
 	if data, err := s.Replica.Storage.Get(replica.TableMetadata, counterRecordID); err == nil && codec.Decode(data, &saved) == nil {
 		s.counter.saved, s.counter.initialCounter = saved, saved.Counter
 	}
+	s.counter.initialCommitHash = s.hashCommits()
 	s.counter.announced, s.counter.nextSite = map[int]uint64{}, int(s.Self.Group)+int(s.Self.Member)
 }
 
@@ -108,7 +109,7 @@ func (s *Service) hashCommits() (hash uint64) {
 // concurrent.
 func (s *Service) AnnounceCounter(ctx context.Context) error {
 	c := &s.counter
-	if hash := s.hashCommits(); hash != c.commitHash || c.durableCounter == 0 {
+	if hash := s.hashCommits(); hash != c.durable.CommitHash || c.durable.Counter == 0 {
 		counter, err := s.raiseCounter()
 		if err != nil {
 			return err
@@ -116,14 +117,14 @@ func (s *Service) AnnounceCounter(ctx context.Context) error {
 		if err := s.syncStorage(ctx); err != nil {
 			return err
 		}
-		c.durableCounter, c.commitHash = counter, hash
+		c.durable = CounterAnnouncement{Life: s.Life, Counter: counter, CommitHash: hash}
 	}
 	clusterMap := s.Map.Get()
 	for range clusterMap.Sites {
 		site := c.nextSite % len(clusterMap.Sites)
 		c.nextSite = site + 1
-		if c.announced[site] != c.durableCounter && s.sendCounter(ctx, clusterMap, site, c.durableCounter) {
-			c.announced[site] = c.durableCounter
+		if c.announced[site] != c.durable.Counter && s.sendCounter(ctx, clusterMap, site, c.durable) {
+			c.announced[site] = c.durable.Counter
 			break
 		}
 	}
@@ -131,7 +132,7 @@ func (s *Service) AnnounceCounter(ctx context.Context) error {
 }
 
 // sendCounter reports whether site is another site, and enough members of one of its groups have received counter.
-func (s *Service) sendCounter(ctx context.Context, clusterMap *placement.Map, site int, counter uint64) bool {
+func (s *Service) sendCounter(ctx context.Context, clusterMap *placement.Map, site int, counter CounterAnnouncement) bool {
 	groups := slices.DeleteFunc(clusterMap.ListSiteGroups(site), clusterMap.IsRemoved)
 	if len(groups) == 0 || !clusterMap.HasGroup(s.Self.Group) || site == clusterMap.GetSite(s.Self.Group) {
 		return false
@@ -144,7 +145,7 @@ func (s *Service) sendCounter(ctx context.Context, clusterMap *placement.Map, si
 			Group:  groups[int(s.Self.Group)%len(groups)],
 			Member: (s.Self.Member + placement.MemberIndex(offset)) % placement.GroupSize,
 		}
-		hasReceived[offset] = s.Call(ctx, witness, &CounterAnnouncement{Life: s.Life, Counter: counter}, new(protocol.Empty)) == nil
+		hasReceived[offset] = s.Call(ctx, witness, &counter, new(protocol.Empty)) == nil
 	})
 	return len(slices.DeleteFunc(hasReceived[:], func(isReceived bool) bool { return !isReceived })) >= register.WitnessCount
 }

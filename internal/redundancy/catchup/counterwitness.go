@@ -14,7 +14,11 @@ import (
 const witnessRecordPrefix = 0x0400
 
 // CounterAnnouncement carries the rollback counter of its sender, which has caught up. The reply is empty.
-type CounterAnnouncement struct{ Life, Counter uint64 }
+type CounterAnnouncement struct {
+	Life, Counter uint64
+	// CommitHash covers the commits that precede Counter.
+	CommitHash uint64
+}
 
 // GetType implements [protocol.Request].
 func (*CounterAnnouncement) GetType() protocol.Type { return protocol.TypeAnnounceCounter }
@@ -23,6 +27,7 @@ func (*CounterAnnouncement) GetType() protocol.Type { return protocol.TypeAnnoun
 func (m *CounterAnnouncement) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Life)
 	codec.Uint(c, &m.Counter)
+	codec.Uint(c, &m.CommitHash)
 }
 
 // WitnessedCounter is what Node itself has announced to a witness. Counters are never relayed, so that a liar
@@ -30,8 +35,8 @@ func (m *CounterAnnouncement) Code(c *codec.Codec) {
 type WitnessedCounter struct {
 	Node   placement.NodeID
 	Latest CounterAnnouncement
-	// PreviousCounter is the last counter of the life before that of Latest.
-	PreviousCounter uint64
+	// Previous is the last announcement of the life before that of Latest.
+	Previous CounterAnnouncement
 }
 
 // Code implements [codec.Message].
@@ -39,15 +44,15 @@ func (w *WitnessedCounter) Code(c *codec.Codec) {
 	codec.Uint(c, &w.Node.Group)
 	codec.Index(c, &w.Node.Member, placement.GroupSize)
 	w.Latest.Code(c)
-	codec.Uint(c, &w.PreviousCounter)
+	w.Previous.Code(c)
 }
 
 // getCounterBefore returns the last counter that w.Node announced in another life than life.
-func (w *WitnessedCounter) getCounterBefore(life uint64) uint64 {
+func (w *WitnessedCounter) getCounterBefore(life uint64) CounterAnnouncement {
 	if w.Latest.Life == life {
-		return w.PreviousCounter
+		return w.Previous
 	}
-	return w.Latest.Counter
+	return w.Latest
 }
 
 func getWitnessRecordID(node placement.NodeID) (id store.ID) {
@@ -76,7 +81,7 @@ func (s *Service) HandleCounterAnnouncement(sender placement.NodeID, announcemen
 	if known.Latest.Life == announcement.Life && known.Latest.Counter >= announcement.Counter {
 		return nil
 	}
-	witnessed := WitnessedCounter{Node: sender, Latest: *announcement, PreviousCounter: known.getCounterBefore(announcement.Life)}
+	witnessed := WitnessedCounter{Node: sender, Latest: *announcement, Previous: known.getCounterBefore(announcement.Life)}
 	return s.Replica.Storage.Put(replica.TableMetadata, id, codec.Encode(&witnessed))
 }
 

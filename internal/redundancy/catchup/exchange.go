@@ -68,7 +68,7 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 		Life: s.Life, IsReady: s.Replica.IsReady(), IsComplete: s.Replica.IsComplete(), HasVolatileGenerations: isVolatile,
 		MapVersion: installed.Version, MapFingerprint: installed.GetFingerprint(), InheritedVersion: s.Replica.GetInheritedVersion(),
 		Suspension: *s.Suspensions.GetReplica(), // It follows the readiness, because a catch-up raises it.
-		Disk:       s.getDiskState(),
+		Disk:       s.getDiskState(), InitialCommitHash: s.counter.initialCommitHash,
 	}}
 	if requester.Group == s.Self.Group {
 		view, recovered := s.GetView(), s.recoveredView.Load()

@@ -78,8 +78,9 @@ type DonorStatus struct {
 	HasVolatileGenerations bool
 	// Suspension had taken effect before the donor compared.
 	Suspension suspension.Replica
-	// Disk describes the disk with which the donor started. It matters only until IsReady.
-	Disk DiskState
+	// Disk and InitialCommitHash describe the disk with which the donor started. They matter only until IsReady.
+	Disk              DiskState
+	InitialCommitHash uint64
 }
 
 // RangeBuckets holds the donor's bucket digests of one range.
@@ -118,6 +119,7 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.InheritedVersion)
 	m.Suspension.Code(c)
 	m.Disk.Code(c)
+	codec.Uint(c, &m.InitialCommitHash)
 	codec.List(c, &m.Generations, codeUint[uint64])
 	m.Leases.Code(c)
 	codec.List(c, &m.Ranges, (*RangeBuckets).Code)

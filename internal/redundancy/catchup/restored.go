@@ -88,7 +88,9 @@ func (r rollbackReplies) indexCounters() counterReports {
 func (r counterReports) provesRestore(donor placement.NodeID, status *DonorStatus) bool {
 	accusers := map[placement.GroupID]placement.MemberSet{}
 	for _, report := range r[donor] {
-		if report.getCounterBefore(status.Life) <= status.Disk.Counter {
+		// A snapshot between a commit and its counter lacks nothing.
+		earlier := report.getCounterBefore(status.Life)
+		if earlier.Counter <= status.Disk.Counter || earlier.CommitHash == status.InitialCommitHash {
 			continue
 		}
 		group := report.witness.Group

@@ -76,7 +76,7 @@ func TestOneLiarInEachGroupBlocksNoRestart(t *testing.T) {
 			err := call(ctx, node, request, reply)
 			if answer, isQuery := reply.(*RollbackReply); isQuery && node.Member == 0 {
 				for _, accused := range listGroupNodes(0, 1, 2, 3, 0, 1, 2, 3) {
-					answer.Counters = append(answer.Counters, WitnessedCounter{Node: accused, Latest: CounterAnnouncement{Counter: math.MaxUint64}})
+					answer.Counters = append(answer.Counters, WitnessedCounter{Node: accused, Latest: CounterAnnouncement{Counter: math.MaxUint64, CommitHash: 1}})
 				}
 			}
 			return err
@@ -88,7 +88,7 @@ func TestOneLiarInEachGroupBlocksNoRestart(t *testing.T) {
 // A donor can catch up and announce between its pull and the query of a recovery.
 func TestCounterOfTheSameLifeProvesNoRestore(t *testing.T) {
 	witness, donor := newTestService(t), placement.NodeID{Group: 1}
-	for _, announcement := range []CounterAnnouncement{{Life: 1, Counter: 5}, {Life: 2, Counter: 6}, {Life: 2, Counter: 7}} {
+	for _, announcement := range []CounterAnnouncement{{1, 5, 50}, {2, 6, 60}, {2, 7, 70}} {
 		require.NoError(t, witness.HandleCounterAnnouncement(donor, &announcement))
 	}
 	reply := *witness.HandleRollbackQuery(0)
@@ -96,6 +96,8 @@ func TestCounterOfTheSameLifeProvesNoRestore(t *testing.T) {
 	require.False(t, reports.provesRestore(donor, &DonorStatus{Life: 2, Disk: DiskState{Counter: 5}}))
 	require.True(t, reports.provesRestore(donor, &DonorStatus{Life: 2, Disk: DiskState{Counter: 4}}))
 	require.True(t, reports.provesRestore(donor, &DonorStatus{Life: 3, Disk: DiskState{Counter: 6}}))
+	require.False(t, reports.provesRestore(donor, &DonorStatus{Life: 3, Disk: DiskState{Counter: 6}, InitialCommitHash: 70}),
+		"the disk has every announced commit")
 }
 
 func TestCounterIsAnnouncedOnlyAfterACommitAndASync(t *testing.T) {
