@@ -53,6 +53,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Repair of retained versions](repair-of-retained-versions.md)
 - [The pace of returning handoffs](handoff-returns.md)
 - [Share refresh](refresh.md)
+- [A refresh into any layout](refresh-relocation.md)
 - [One driver for bulk jobs](bulk-jobs.md)
 - [The most exposed writes get the full rate](most-exposed-writes.md)
 - [Retired holders](retired-holders.md)

@@ -38,6 +38,12 @@ func (s *scanner) checkReadTerm(material *msglog.Material) {
 			t.sender, material.WriteID, material.Sequence, previous)
 	}
 	s.state.PadSequence = max(s.state.PadSequence, material.Sequence)
+	s.addPadUse(material)
+}
+
+// addPadUse lets [evaluator.evaluateMask] compare the pad of material with all others.
+func (s *scanner) addPadUse(material *msglog.Material) {
+	t := &s.transfer
 	s.maskUse = maskUse{
 		writeID: material.WriteID, specDigest: hashMessage(&material.Repair), sender: t.sender, partner: t.sender,
 		digest: t.digest,

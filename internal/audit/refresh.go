@@ -19,10 +19,25 @@ const purposeNextRefresh = msglog.PurposeRefresh + 1
 // except for their constant term. A combination that yields the secret must therefore
 // cancel the coefficients of each on its own, and the items of one write suffice for
 // it. So the writes need no joint elimination.
+//
+// A payload without a previous write is the new item under pads, and reveals nothing of another write.
 func (s *scanner) addPreviousItem(material *msglog.Material) {
+	if material.PreviousWriteID == (sharing.WriteID{}) {
+		return
+	}
 	previous := s.transfer
 	previous.purpose = purposeNextRefresh
 	s.addFact(factKey(material.PreviousWriteID), kindTransfer, &previous)
+}
+
+// checkRelocationTerm checks a term for a dealer, whose pad only its sender and the new holder know. A pad that is in
+// no other payload makes it independent of all else that the dealer receives, and no node receives the term.
+func (s *scanner) checkRelocationTerm(material *msglog.Material) {
+	if t := &s.transfer; material.Pad == (sharing.MaskID{}) {
+		s.addViolation(ClaimSecrecy, "%v sent a term of write %x to %v without a pad", t.sender, material.WriteID, t.receiver)
+		return
+	}
+	s.addPadUse(material)
 }
 
 // keyHolder is a node incarnation with the key of some of its material.

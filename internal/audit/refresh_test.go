@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
@@ -139,6 +142,50 @@ func TestSeededRefreshViolations(t *testing.T) {
 				expected[name] = StatusViolated
 			}
 			checkReport(t, f.runAudit(), expected)
+		})
+	}
+}
+
+// The stripes 0 and 1 swap their sites.
+func TestRefreshMayGiveASiteAnotherStripeOnlyUnderPads(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		seedLeak func(deltas, terms []payload)
+		expected statuses
+	}{
+		"correct": {func(_, _ []payload) {}, statuses{
+			ClaimSecrecy: StatusProved, ClaimOneSlotPerNode: StatusProved, ClaimOneStripe: StatusProved, ClaimMatching: StatusProved,
+		}},
+		"delta of the previous write": {func(deltas, terms []payload) { deltas[0].PreviousWriteID = terms[0].WriteID }, statuses{
+			ClaimOneSlotPerNode: StatusViolated, ClaimOneStripe: StatusViolated,
+		}},
+		"term without a pad": {func(_, terms []payload) { terms[0].Pad = sharing.MaskID{} }, statuses{ClaimSecrecy: StatusViolated}},
+		"reused pad":         {func(_, terms []payload) { terms[0].Pad = terms[1].Pad }, statuses{ClaimUniqueMasks: StatusViolated}},
+		"pad of the operator": {
+			func(_, terms []payload) { terms[0].ReaderRole = identity.RoleOperator }, statuses{ClaimSecrecy: StatusViolated},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			id := f.storeWrite()
+			deltas, terms := f.createRefresh(id), f.createReadTerms(id)
+			for index := range deltas[:2*placement.SlotsPerStripe] {
+				delta := &deltas[index]
+				delta.receiver, delta.PreviousWriteID = f.getNode(1-int(delta.Stripe), int(delta.Slot)), sharing.WriteID{}
+			}
+			for index := range terms {
+				term := &terms[index]
+				term.IsSent, term.ReaderRole = true, identity.RoleNode
+				term.Peer = identity.Peer{Role: identity.RoleOperator, Name: "operator"}
+			}
+			testCase.seedLeak(deltas, terms)
+			for _, term := range terms {
+				require.NoError(t, f.writers[term.sender].AppendMaterial(&term.Material))
+			}
+			f.logPayloads(deltas...)
+			f.closeLogs()
+			checkReport(t, f.runAudit(), testCase.expected)
 		})
 	}
 }

@@ -115,6 +115,9 @@ func (s *scanner) visitMaterial(material *msglog.Material, owner *party) {
 		s.counts.ClientShareCount++
 		s.path.addRead(material, t)
 		return
+	case t.purpose == msglog.PurposeReadTerm && material.ReaderRole == identity.RoleNode && material.IsSent && !t.receiver.isNode():
+		s.checkRelocationTerm(material)
+		return
 	case !s.isClusterNode(&t.receiver) || t.sender.isNode() && !s.isClusterNode(&t.sender):
 		if s.round != nil && t.receiver.isNode() {
 			s.round.hasUnknownGroup.Store(true)

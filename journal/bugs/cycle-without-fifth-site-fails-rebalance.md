@@ -6,6 +6,6 @@
 
 **Cause.** A rebuild restores a stripe only in its primary group, whose site holds another stripe of the write. That one can leave only for the site of the lost stripe, and no site may see two.
 
-**Open.** No fix was attempted. A refresh of the 3 surviving stripes could free the lost site, but a refresh keeps the location of the stripe that it omits. Changing that touches the rule of one stripe for each site, and needs the model of moves and a fault campaign.
+**Fix.** Every cycle now moves by [a refresh that computes each item at its new holder](../refresh-relocation.md), which also computes a lost stripe. The detour through a fifth site is deleted, with its changes of the map.
 
-**Tests.** `rebalance.TestLostStripeOfACycleIsNotRebuiltWithoutAFifthSite` is expected to fail. `rebalance.TestLostStripeOfACycleMovesToAFifthSite` is its control. Both supply the result of the ballot themselves.
+**Tests.** `refresh.TestRefreshMovesAWriteThatHasLostTwoStripes`, `register.TestLostStripeReachesItsTargetUnderEveryAssignment` and `integration.TestRebalanceRebuildsALostGroupOfACycle`.

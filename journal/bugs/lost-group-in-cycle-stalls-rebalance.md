@@ -28,3 +28,5 @@ One or two more moves of a key range with such a cycle. No site check is relaxed
 ## Tests
 
 `integration.TestRebalanceRebuildsALostGroupOfACycle` stalled without either fix. `register.TestLostStripeReachesItsTargetUnderEveryAssignment` enumerates the primary groups.
+
+The detour through a fifth site, and the limits above, were later replaced by [a refresh that computes each item at its new holder](../refresh-relocation.md).

@@ -4,7 +4,7 @@
 
 **Cause.** It is [a cycle without a fifth site](cycle-without-fifth-site-fails-rebalance.md). Two handed-off stripes each need the other's region, and both remaining regions are at their limit.
 
-**Open.** Three ways were examined, and only the omission was built.
+**Fix.** One refresh relocates both stripes, and [their new holders compute the items](../refresh-relocation.md), which removes the first obstacle below. Three ways had been examined before, and only the omission was built.
 
 |Way|Obstacle|
 |-|-|
@@ -21,6 +21,6 @@
 |2, 2, 2|4,320|1,080, 1,080|0|
 |3, 3, 3|94,176|13,932, 19,332|0|
 
-**The remedy was wrong.** The error said to put each secret again. On a real cluster, all 22 then failed again, because the blocked write is retained. After a put and a destroy of the earlier version of each of 28, the run exited with 0. The error now says so.
+**The remedy was wrong.** The error said to put each secret again. On a real cluster, all 22 then failed again, because the blocked write is retained. After a put and a destroy of the earlier version of each of 28, the run exited with 0. That error no longer exists.
 
-**Tests.** `register.TestHandoffsOfALostRegionAwaitEachOthersRegion` and `rebalance.TestLostStripeOfACycleIsNotRebuiltWithoutAFifthSite` are expected to fail. `register.TestHandoffsOfALostRegionPassThroughAThirdRegionWithAllStripes` fails with that commit.
+**Tests.** `register.TestHandoffsOfALostRegionReachTheirTargetsWithAllStripes` and `TestMoveBesideALostPrimaryGroupKeepsTheRegionLimit`.

@@ -11,3 +11,5 @@
 **Cost.** Such a secret has 12 shares instead of 16 until the rebuild, like the other secrets of the lost site.
 
 **Test.** `integration.TestMoveToTheHolderOfALostGroupsStripeFinishes`.
+
+**Replaced.** The omission [could lose data](rebalance-discards-stripe-of-whole-secret.md). The unfinished move now ends without such a secret, which later moves by [a refresh that computes each item at its new holder](../refresh-relocation.md).

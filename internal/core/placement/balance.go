@@ -38,19 +38,6 @@ func (m *Map) PlanMoves() []PlannedMove {
 	return p.moves
 }
 
-// ListAlternativeMoves returns the moves of a stripe of a key range that keep the site and region
-// constraints, with the least loaded target first.
-func (m *Map) ListAlternativeMoves(index RangeIndex, stripe int) (moves []PlannedMove) {
-	p, source := newPlanner(m), m.Ranges[index][stripe]
-	p.sortByLoad()
-	for _, target := range p.active {
-		if _, isRegionFree := p.checkTarget(index, stripe, target); isRegionFree && target != source {
-			moves = append(moves, PlannedMove{Range: index, Stripe: stripe, From: source, To: target})
-		}
-	}
-	return moves
-}
-
 func (m *Map) listActiveGroups() (active []GroupID) {
 	for index, group := range m.Groups {
 		if group.State == GroupActive {

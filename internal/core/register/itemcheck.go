@@ -192,7 +192,9 @@ func (c *itemCheck) isVerified() bool {
 func (c *itemCheck) isVerifiedApartFrom(successor *itemCheck) bool {
 	shareCount := 0
 	for stripe, reports := range c.reports {
-		if successor.countPossibleShares(stripe) == placement.SharesPerStripe {
+		// Only a group that successor names for this stripe awaits a confirmation. Another may hold a different one.
+		if successor.countPossibleShares(stripe) == placement.SharesPerStripe ||
+			!successor.locations[stripe].NamesGroup(c.locations[stripe].GetHolder()) {
 			continue
 		}
 		successorSlots := successor.reports[stripe].getSlots()

@@ -1,8 +1,6 @@
 package register
 
 import (
-	"slices"
-
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
@@ -21,6 +19,9 @@ const (
 	MoveAfterRefresh
 	// MoveByCommand means that a [CommandMove] can start a move.
 	MoveByCommand
+	// MoveByRefresh means that stripes await each other's sites or regions. One refresh
+	// puts all stripes of a new write into their primary groups.
+	MoveByRefresh
 )
 
 // PlanMove returns the next step for value, a state of key. With [MoveByCommand] it
@@ -29,6 +30,8 @@ const (
 // The command records the target before any item is sent there. A move then is a
 // handoff: the holder returns the stripe to its new primary group. A stripe whose holder
 // is removed is left to a rebuild.
+//
+// Invariant: no step gives up a stripe that a remaining group holds before its successor is durable.
 func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (step MoveStep, command Command) {
 	if !value.HasSecret() || !value.Locations.areInMap(clusterMap) {
 		return MoveNone, command
@@ -52,8 +55,8 @@ func PlanMove(clusterMap *placement.Map, key placement.KeyID, value *Value) (ste
 			step, command.Stripe = stripeStep, uint8(stripe)
 		}
 	}
-	if step == MoveAfterReturn && value.Locations.OmitBlockingStripe(clusterMap, key) != value.Locations {
-		step = MoveAfterRefresh
+	if step == MoveAfterReturn && clusterMap.SelectRemovedStripes(targets) == 0 && !value.Locations.hasStripeInTransit(clusterMap, targets) {
+		step = MoveByRefresh
 	}
 	return step, command
 }
@@ -75,26 +78,6 @@ func RefreshAwaitsRebuild(clusterMap *placement.Map, key placement.KeyID, value 
 		}
 	}
 	return awaitsRebuild
-}
-
-// OmitBlockingStripe returns the locations that a refresh before a move covers. A stripe whose
-// primary group is removed cannot leave its holder, and gets no other group until the present
-// move of its key range ends. If that move needs the holder's site, the result assigns the stripe
-// to the removed group, so that the refresh omits it and a rebuild restores it.
-func (l *Locations) OmitBlockingStripe(clusterMap *placement.Map, key placement.KeyID) Locations {
-	targets := clusterMap.GetPrimaries(key)
-	blocking := slices.IndexFunc(targets[:], clusterMap.IsRemoved)
-	if blocking < 0 || !l.areInMap(clusterMap) || l.countLostStripes(clusterMap) > 0 {
-		return *l
-	}
-	site, result := clusterMap.GetSite(l[blocking].GetHolder()), *l
-	result[blocking] = StripeLocation{PrimaryGroup: targets[blocking]}
-	for stripe, target := range targets {
-		if stripe != blocking && clusterMap.GetSite(target) == site && result.HasDistinctSites(clusterMap) {
-			return result
-		}
-	}
-	return *l
 }
 
 // NewHandoffEnd returns the [CommandEndHandoff] of a stripe of v. It applies only while the stripe

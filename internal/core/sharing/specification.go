@@ -37,6 +37,9 @@ package sharing
 //   - Rebuild, helper: Group, member, incarnation, stripe, slot; the target has the same fields.
 //   - Rebuild, valid if: Nodes and items are distinct, 8 helpers hold independent items, and no group has two
 //     stripes.
+//   - Relocation, label: "sharevault relocation mask v1". The spec is that of a rebuild, with 1 to 8 helpers whose
+//     independent items determine the target's, and distinct nodes. The target follows the helpers as a
+//     participant with the coefficient 0, whose masks are the pads.
 //
 // The arithmetic does not authorize the target. A node that obtains 8 different items can compute the secret,
 // so a helper must check that the target is assigned to the slot.

@@ -6,6 +6,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 )
 
+const maxReportedPathCount = 100
+
 // BlockedVersion is a retained version that needs a refresh before its move, and has failed it. A lost
 // version always does, and so keeps its items in a draining group until it is evicted, expires or is destroyed.
 type BlockedVersion struct {
@@ -17,7 +19,7 @@ type BlockedVersion struct {
 func (p *pass) recordBlockedVersion(entry *Entry, step register.MoveStep) {
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
-	if entry.IsRetained && step == register.MoveAfterRefresh && len(p.blockedVersions) < maxReportedPathCount {
+	if entry.IsRetained && needsRefresh(step) && len(p.blockedVersions) < maxReportedPathCount {
 		p.blockedVersions = append(p.blockedVersions, BlockedVersion{entry.Path, entry.Value.Version})
 	}
 }

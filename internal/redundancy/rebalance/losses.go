@@ -63,6 +63,21 @@ func (r *runner) deferRefresh(value *register.Value) (isDeferred bool) {
 	return true
 }
 
+// moveLostStripes precedes a rebuild, which restores a stripe only in its primary group. A blocked secret must not
+// prevent the rebuild of others.
+func (r *runner) moveLostStripes(ctx context.Context) error {
+	// Any key range can have a stripe that was handed off to a lost group.
+	r.hasDeferredRefresh.Store(false)
+	if err := r.moveAllSecrets(ctx, waitForOtherMoves); err != nil || !r.hasDeferredRefresh.Load() {
+		return err
+	}
+	if err := r.rebuildLostStripes(ctx, true); err != nil {
+		return err
+	}
+	r.hasRebuiltMovedStripes = true
+	return r.moveAllSecrets(ctx, waitForOtherMoves)
+}
+
 // rebuildFirstStripes rebuilds what the unfinished moves have taken from removed groups, if a key range has a
 // second such group. The move of that stripe may need a refresh, and so the items of the first.
 func (r *runner) rebuildFirstStripes(ctx context.Context) error {

@@ -31,7 +31,8 @@ type waitKind uint8
 const (
 	// waitOfRetainedVersion never blocks a run, because the version may be lost.
 	waitOfRetainedVersion waitKind = iota + 1
-	// waitForOtherMoves is a wait for the return of a handoff, or for disk space. Later moves can end it.
+	// waitForOtherMoves is a wait for the return of a handoff, for stripes that await each other, or for disk space.
+	// Later moves can end it.
 	waitForOtherMoves
 	// waitForBallot is any other wait.
 	waitForBallot
@@ -77,7 +78,7 @@ func (r *runner) moveAllSecrets(ctx context.Context, postponable waitKind) error
 }
 
 // moveSecrets returns once an exhaustive scan of ranges finds nothing misplaced or in transit, apart from the
-// cycles that [runner.moveRemainingSecrets] breaks, the secrets that await the rebuild, and blocked secrets
+// secrets that await the replacement of a removed primary group or the rebuild, and blocked secrets
 // with a wait up to postponable. Those stay in their groups, which repair them as in a handoff.
 func (r *runner) moveSecrets(ctx context.Context, ranges []placement.RangeIndex, postponable waitKind) error {
 	r.setPhase(PhaseMoving)
@@ -227,7 +228,7 @@ func (p *pass) addEntry(move *keyMove, reporter placement.NodeID, entry *Entry) 
 }
 
 func (p *pass) isDeferred(key placement.KeyID, value *register.Value) bool {
-	return register.ListCyclicStripes(p.current, key, value) != nil || p.awaitsRebuild(key, value)
+	return register.AwaitsLostMove(p.current, key, value) || p.awaitsRebuild(key, value)
 }
 
 // classifyWait returns the wait of a write whose next step is step. [register.MoveNone] stands for a copy.
@@ -238,7 +239,7 @@ func (p *pass) classifyWait(step register.MoveStep, isRetained bool) waitKind {
 	case step == register.MoveByCommand:
 	case isRetained:
 		return waitOfRetainedVersion
-	case step == register.MoveAfterReturn || p.hasFullDisk:
+	case step == register.MoveAfterReturn || step == register.MoveByRefresh || p.hasFullDisk:
 		return waitForOtherMoves
 	}
 	return waitForBallot
@@ -275,8 +276,7 @@ func (p *pass) moveKey(ctx context.Context, move *keyMove) (bulk.Outcome, error)
 		} else if step == register.MoveAfterReturn && !p.isDeferred(move.key, value) {
 			p.recordFailure(ctx, errAwaitsReturn)
 		}
-		if err != nil || !p.recordCycle(entry.Path, value) && !p.awaitsRebuild(move.key, value) ||
-			!p.isDeferred(move.key, &entry.Value) {
+		if err != nil || !p.isDeferred(move.key, value) || !p.isDeferred(move.key, &entry.Value) {
 			p.recordWait(move.key.GetRange(), p.classifyWait(step, entry.IsRetained))
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/redundancy/delegation"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebuild"
@@ -71,8 +70,6 @@ type runner struct {
 
 	mutex  sync.Mutex
 	report Report
-	// cyclicSecrets holds, by path, the values whose stripes await each other. It is nil outside [runner.planCycleBreaks].
-	cyclicSecrets map[string]register.Value
 }
 
 // Run applies options.Change, publishes the groups that the map file adds, and moves key
@@ -209,22 +206,16 @@ func (r *runner) moveRanges(ctx context.Context) error {
 				return err
 			}
 		} else if r.needsRebuild {
-			cycleBreaks, err := r.moveLostStripes(ctx)
-			if len(cycleBreaks) > 0 {
-				plan = cycleBreaks
-			} else if err == nil {
-				err, r.needsRebuild = r.rebuildLostStripes(ctx, false), false
-			}
-			if err != nil {
+			if err := r.moveLostStripes(ctx); err != nil {
 				return err
 			}
+			if err := r.rebuildLostStripes(ctx, false); err != nil {
+				return err
+			}
+			r.needsRebuild = false
 		}
 		if len(plan) == 0 && finishedCount == 0 {
-			hasStartedMoves, err := r.moveRemainingSecrets(ctx)
-			if err != nil || !hasStartedMoves {
-				return err
-			}
-			continue
+			return r.moveAllSecrets(ctx, waitOfRetainedVersion)
 		}
 		batch := selectBatch(plan, r.BatchRangeCount)
 		if err := r.moveLateSecrets(ctx, batch); err != nil {
@@ -242,7 +233,7 @@ func (r *runner) moveRanges(ctx context.Context) error {
 
 // moveLateSecrets moves the late writes of each key range of batch in which two stripes have
 // moved. A further move could give each of two stripes of such a write the site that holds the
-// other, and neither could then leave.
+// other, and only a refresh could then move them.
 func (r *runner) moveLateSecrets(ctx context.Context, batch []placement.PlannedMove) error {
 	var ranges []placement.RangeIndex
 	for _, move := range batch {

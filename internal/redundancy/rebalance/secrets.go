@@ -30,6 +30,10 @@ func (r *runner) awaitsRebuild(key placement.KeyID, value *register.Value) bool 
 	return r.needsRebuild && register.RefreshAwaitsRebuild(r.current, key, value)
 }
 
+func needsRefresh(step register.MoveStep) bool {
+	return step == register.MoveAfterRefresh || step == register.MoveByRefresh
+}
+
 // moveWrite starts the moves that a version of path needs, and returns its last known value, also with an error.
 // value may be stale, and a ballot then shows the present one, or the latest version if it is gone.
 func (r *runner) moveWrite(
@@ -42,7 +46,7 @@ func (r *runner) moveWrite(
 			step = register.MoveNone
 		}
 		isNewMove, byteCount := step == register.MoveByCommand, 0
-		if withSpares, isChanged := register.AddSpares(key, &value, command, r.isReachable); isChanged && step != register.MoveAfterRefresh {
+		if withSpares, isChanged := register.AddSpares(key, &value, command, r.isReachable); isChanged && !needsRefresh(step) {
 			step, command = register.MoveByCommand, withSpares
 		}
 		switch {
@@ -50,8 +54,8 @@ func (r *runner) moveWrite(
 			if isNewMove && command.Target.IsHandedOff {
 				byteCount = placement.SlotsPerStripe * itemSize
 			}
-		case step == register.MoveAfterRefresh:
-			if err := r.refreshKey(ctx, path, &value, itemSize); err != nil {
+		case needsRefresh(step):
+			if err := r.refreshForMove(ctx, path, &value, step, itemSize); err != nil {
 				return &value, err
 			}
 			command = register.Command{Kind: register.CommandFence}
@@ -99,11 +103,22 @@ func (s *Session) submitCommand(
 	return &decision.Proposal.State, nil
 }
 
-func (r *runner) refreshKey(ctx context.Context, path string, value *register.Value, itemSize int) error {
+// refreshForMove performs step. A refresh in place is cheaper, but needs all items, so one that
+// computes them in the primary groups follows its failure.
+func (r *runner) refreshForMove(ctx context.Context, path string, value *register.Value, step register.MoveStep, itemSize int) error {
+	err := r.refreshKey(ctx, refresh.NewMoveTarget(path, value.WriteID, step), itemSize)
+	if errors.Is(err, refresh.ErrUnavailable) && step == register.MoveAfterRefresh &&
+		countRemovedPrimaries(r.current, r.current.HashPath(path).GetRange()) == 0 {
+		return r.refreshKey(ctx, refresh.NewMoveTarget(path, value.WriteID, register.MoveByRefresh), itemSize)
+	}
+	return err
+}
+
+func (r *runner) refreshKey(ctx context.Context, target refresh.Target, itemSize int) error {
 	if err := r.throttle.WaitForBudget(ctx, refreshItemCount*itemSize); err != nil {
 		return err
 	}
-	outcome, err := refresh.NewSession(r.coordinator).RefreshPath(ctx, refresh.Target{Path: path, WriteID: value.WriteID, IsBeforeMove: true})
+	outcome, err := refresh.NewSession(r.coordinator).RefreshPath(ctx, target)
 	if outcome == refresh.OutcomeRefreshed {
 		r.updateReport(func(report *Report) { report.RefreshedSecretCount++ })
 	}

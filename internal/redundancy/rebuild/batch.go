@@ -103,7 +103,7 @@ func (r *rebuilder) runBatch(ctx context.Context, b *batch) {
 	r.recordFailures(failures)
 	for node, key := range keys {
 		// One invalid key would make every participant refuse the order.
-		if signer, err := key.verifyKey(r.Credentials, order.ID); err == nil && signer.Node == node {
+		if signer, err := key.VerifyNodeKey(r.Credentials, getKeyPrefix(order.ID)); err == nil && signer.Node == node {
 			if order.Keys = append(order.Keys, *key); isTarget[node] {
 				order.Incarnations[node.Member] = signer.Incarnation
 			}

@@ -192,7 +192,7 @@ func (s *Service) openSession(request *OpenRequest) (codec.Message, error) {
 		return nil, fmt.Errorf("rebuild session %x is already open, or the node has %d sessions", request.ID, maxSessionCount)
 	}
 	s.sessions[request.ID] = &session{privateKey: privateKey, timer: time.AfterFunc(orderLifetime, func() { s.closeSession(request.ID) })}
-	return new(signPayload(s.Credentials, getKeyPrefix(request.ID), privateKey.PublicKey().Bytes())), nil
+	return SignNodeKey(s.Credentials, getKeyPrefix(request.ID), privateKey.PublicKey().Bytes()), nil
 }
 
 func (s *Service) getSession(id OrderID) *session {
@@ -271,7 +271,7 @@ func (s *Service) authorizeSession(request *AuthorizeRequest) (codec.Message, er
 func (s *Service) derivePairwiseKeys(order *Order, privateKey *ecdh.PrivateKey) (map[placement.NodeID]*participant, error) {
 	participants, hasOwnKey := map[placement.NodeID]*participant{}, false
 	for _, signed := range order.Keys {
-		signer, err := signed.verifyKey(s.Credentials, order.ID)
+		signer, err := signed.VerifyNodeKey(s.Credentials, getKeyPrefix(order.ID))
 		if err != nil {
 			return nil, err
 		}

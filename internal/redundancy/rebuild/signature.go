@@ -51,9 +51,14 @@ func (s *Signed) verifySigner(credentials *identity.Credentials, prefix string) 
 	return signer, nil
 }
 
-// verifyKey returns the node that signed an ephemeral key for the order id.
-func (s *Signed) verifyKey(credentials *identity.Credentials, id OrderID) (identity.Peer, error) {
-	signer, err := s.verifySigner(credentials, getKeyPrefix(id))
+// SignNodeKey signs an ephemeral public key for the purpose that prefix names.
+func SignNodeKey(credentials *identity.Credentials, prefix string, publicKey []byte) *Signed {
+	return new(signPayload(credentials, prefix, publicKey))
+}
+
+// VerifyNodeKey returns the node that called [SignNodeKey] with prefix.
+func (s *Signed) VerifyNodeKey(credentials *identity.Credentials, prefix string) (identity.Peer, error) {
+	signer, err := s.verifySigner(credentials, prefix)
 	if err == nil && signer.Role != identity.RoleNode {
 		return identity.Peer{}, fmt.Errorf("signer is %v, expected the role %v", signer, identity.RoleNode)
 	}

@@ -68,12 +68,18 @@ type Target struct {
 	// IsBeforeMove makes each holder the primary group of its stripe, so that the new write
 	// has no history in other sites. A stripe in a removed group gets no new items.
 	IsBeforeMove bool
-	// MayRestoreItems lets the dealer compute up to 7 missing items from masked terms, and send their
-	// successors to vacant members. It needs the right to read Path.
+	// MovesStripes puts each stripe of the new write into its primary group of the map, whichever
+	// groups hold the present ones. It needs an operator, or the right to read Path.
+	MovesStripes bool
+	// MayRestoreItems gives the successors of missing items to vacant members. It needs the right to read Path.
 	MayRestoreItems bool
-	// MayHandOff lets the dealer compute the stripe of one unavailable group from masked terms, and send its
-	// successor to another group. That stripe counts as 4 of the 7 items. It needs the right to read Path.
+	// MayHandOff gives the stripe of each unavailable group to another group. It needs the right to read Path.
 	MayHandOff bool
+}
+
+// NewMoveTarget returns the refresh for step, which is [register.MoveAfterRefresh] or [register.MoveByRefresh].
+func NewMoveTarget(path string, writeID sharing.WriteID, step register.MoveStep) Target {
+	return Target{Path: path, WriteID: writeID, IsBeforeMove: step == register.MoveAfterRefresh, MovesStripes: step == register.MoveByRefresh}
 }
 
 // Dealer refreshes single paths. It is safe for concurrent use if its fields are.
@@ -93,13 +99,15 @@ type Dealer struct {
 	Random io.Reader
 	// MessageLog may be nil.
 	MessageLog *msglog.Writer
+	// NeedsSignedKeys is true for an operator, who may not read. See [StripeTermsRequest.HasSignedKeys].
+	NeedsSignedKeys bool
 }
 
 // outcomePrecedence orders the outcomes of the writes of one path. The last that occurs is that of the path.
 var outcomePrecedence = []Outcome{OutcomeNoSecret, OutcomeSuperseded, OutcomeRefreshed, OutcomeDeferred}
 
 // RefreshPath gives each write that target selects new items on the nodes that hold the present ones, the
-// latest first. It needs all 28, apart from those that it may restore or hand off, and otherwise fails with
+// latest first. It needs all 28, apart from those that it may restore, hand off or move, and otherwise fails with
 // [ErrUnavailable]. The failure of one write does not hold up the others.
 func (d *Dealer) RefreshPath(ctx context.Context, target Target) (outcome Outcome, err error) {
 	filter := WriteFilter{WriteID: target.WriteID, DealtBefore: target.DealtBefore}
@@ -157,9 +165,6 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target, filter Write
 		// The deltas of two stripes determine all deltas.
 		return "", fmt.Errorf("%w: the value names a site for two stripes, or a group that cluster map version %d lacks", ErrUnavailable, d.Map.Version)
 	}
-	if target.IsBeforeMove {
-		value.Locations = value.Locations.OmitBlockingStripe(d.Map, s.layout.Key)
-	}
 	for stripe := range s.isSkipped {
 		group := s.getGroup(stripe)
 		s.isSkipped[stripe] = target.IsBeforeMove && d.Map.HasGroup(group) && d.Map.IsRemoved(group)
@@ -168,7 +173,7 @@ func (d *Dealer) attemptRefresh(ctx context.Context, target Target, filter Write
 	if err := d.locateItems(ctx, &target, s); err != nil {
 		return "", err
 	}
-	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID, Locations: s.getLocations(d.Map, target.IsBeforeMove)}
+	command := register.Command{Kind: register.CommandRefresh, PreviousWriteID: value.WriteID, Locations: s.getLocations(d.Map, target.IsBeforeMove || target.MovesStripes)}
 	if target.RequiresHomes && command.Locations != register.GetHomeLocations(s.layout.Primaries) {
 		return OutcomeDeferred, nil
 	}
@@ -216,10 +221,13 @@ func (d *Dealer) storeItems(ctx context.Context, path string, s *survey, command
 			Header: register.ItemHeader{Key: s.layout.Key, WriteID: command.WriteID, Birth: command.Birth, Stripe: uint8(stripe), Slot: slot},
 		}
 		if request, restored := &requests[index], s.restored[stripe][slot]; restored != nil {
-			if err := sharing.AddDelta(restored, request.Delta); err != nil {
-				return err
+			for sum := range slices.Chunk(restored, s.itemSize) {
+				if err := sharing.AddDelta(sum, request.Delta); err != nil {
+					return err
+				}
 			}
 			request.PreviousWriteID, request.Delta, request.DeltaDigest = sharing.WriteID{}, restored, sharing.HashItem(command.WriteID, stripe, slot, restored)
+			request.paddedSums = s.paddedSums[stripe][slot]
 		}
 	}
 	mapCheck := &register.MapCheck{MapVersion: d.Map.Version, Layout: &s.layout}
@@ -267,6 +275,8 @@ func (d *Dealer) sendDeltas(ctx context.Context, s *survey, requests *[itemCount
 		}
 		if err := d.Call(ctx, getHolder(request), request, &reply); err != nil {
 			failures[index] = fmt.Errorf("%w: node %v: %w", ErrUnavailable, getHolder(request), err)
+		} else if reply.HasUnequalSums {
+			failures[index] = fmt.Errorf("%w: node %v: %w", errRetry, getHolder(request), errSumsDiffer)
 		} else if !reply.IsAdded {
 			failures[index] = fmt.Errorf("%w: node %v no longer has its item, or cannot store one", errRetry, getHolder(request))
 		}

@@ -12,7 +12,10 @@
 //
 // Until that command is chosen, the new items are those of an undecided write, which
 // the nodes fence and erase like those of a dead writer. The dealer receives no item,
-// unless it must restore some: see [Target.MayRestoreItems] and [Target.MayHandOff].
+// unless it restores up to 7 for [Target.MayRestoreItems].
+//
+// A holder need not have the old item. The dealer then adds the delta to sums of padded
+// terms, and the holder removes the pads, so the new write can be in any groups.
 //
 // [Dealer] and [Holder] have no goroutine, timer or network of their own. [Session]
 // connects a dealer to a cluster, and [Session.Run] selects the secrets that are due.

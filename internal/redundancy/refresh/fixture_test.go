@@ -2,6 +2,7 @@ package refresh
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"testing"
@@ -81,7 +82,7 @@ func newClusterWithMap(t *testing.T, clusterMap *placement.Map) *memoryCluster {
 		require.NoError(t, err)
 		records.MarkReady()
 		c.holders[node] = &Holder{
-			Replica: records, DiskCreatedAt: 1,
+			Replica: records, DiskCreatedAt: 1, Random: rand.Reader,
 			GetView: func() *repair.View {
 				return &repair.View{Members: placement.AllMembers, Keys: fixedKeys{self: node.Member}}
 			},

@@ -1,6 +1,8 @@
 package refresh
 
 import (
+	"errors"
+	"io"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -18,10 +20,14 @@ type Holder struct {
 	GetSpareSlots func(name sharing.WriteName) register.SpareSlots
 	// GetView returns the active epoch, or nil.
 	GetView func() *repair.View
+	// GetKeyAuthority is called only for requests with [StripeTermsRequest.HasSignedKeys].
+	GetKeyAuthority func() *KeyAuthority
+	// Random must be cryptographically secure.
+	Random io.Reader
 	// DiskCreatedAt is the result of [LoadDiskCreationTime].
 	DiskCreatedAt register.Timestamp
 
-	maskKey maskKey
+	maskKeys maskKeys
 }
 
 // loadItem returns the node's item of writeID, whose Data the caller must zero. It
@@ -67,9 +73,9 @@ func (h *Holder) HandleLocate(request *LocateRequest) *LocateReply {
 
 // HandleDeal answers request through reply, once the node's earlier changes are durable.
 func (h *Holder) HandleDeal(request *DealRequest, reply func(*DealReply)) {
-	sum, isAdded := h.addDelta(request)
-	if !isAdded {
-		reply(new(DealReply))
+	sum, err := h.addDelta(request)
+	if err != nil {
+		reply(&DealReply{HasUnequalSums: errors.Is(err, errSumsDiffer)})
 		return
 	}
 	defer clear(sum.Data)
@@ -86,27 +92,33 @@ func (h *Holder) HandleDeal(request *DealRequest, reply func(*DealReply)) {
 	})
 }
 
-func (h *Holder) addDelta(request *DealRequest) (sum register.Item, isAdded bool) {
+var errUnusableDelta = errors.New("the delta is damaged, or is for an item that the node lacks")
+
+func (h *Holder) addDelta(request *DealRequest) (sum register.Item, err error) {
 	header := &request.Header
 	if !h.Replica.IsReady() || header.Key != h.Replica.Map.HashPath(request.Path) || header.WriteID == request.PreviousWriteID ||
 		sharing.HashItem(header.WriteID, int(header.Stripe), header.Slot, request.Delta) != request.DeltaDigest {
-		return register.Item{}, false
+		return sum, errUnusableDelta
+	}
+	if request.IsPadded() {
+		data, err := h.removePads(request)
+		return register.Item{ItemHeader: *header, Data: data}, err
 	}
 	if request.IsRestored() {
-		return register.Item{ItemHeader: *header, Data: slices.Clone(request.Delta)}, true
+		return register.Item{ItemHeader: *header, Data: slices.Clone(request.Delta)}, nil
 	}
 	previous, isPresent := h.loadItem(header.Key, request.PreviousWriteID)
 	if !isPresent {
-		return register.Item{}, false
+		return sum, errUnusableDelta
 	}
 	if previous.Stripe != header.Stripe || previous.Slot != header.Slot {
 		clear(previous.Data)
-		return register.Item{}, false
+		return sum, errUnusableDelta
 	}
 	// The holder's own item determines the format, whatever other nodes told the dealer.
 	if err := sharing.AddDelta(previous.Data, request.Delta); err != nil {
 		clear(previous.Data)
-		return register.Item{}, false
+		return sum, err
 	}
-	return register.Item{ItemHeader: *header, Data: previous.Data}, true
+	return register.Item{ItemHeader: *header, Data: previous.Data}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -23,18 +24,21 @@ type survey struct {
 	isFresh bool
 	// committed has the highest ballot of those that two members of a group agree on.
 	committed CommittedSummary
-	// holders holds the node that stores each slot of found.
-	holders  [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
-	found    [placement.StripeCount]sharing.SlotSet
-	itemSize int
+	// mayHaveWriteQuorum is true if 3 primary groups answered, or one reported the pair of a failover.
+	mayHaveWriteQuorum bool
+	// sources holds the node that stores each slot of found, and holders the node that gets each slot of the new write.
+	sources, holders [placement.StripeCount][placement.SlotsPerStripe]placement.NodeID
+	found            stripeSlots
+	itemSize         int
 	// vacant holds the active members that hold no slot of found, in the groups of incomplete stripes.
 	vacant [placement.StripeCount]placement.MemberSet
 	// answered holds the caught-up members of those groups.
 	answered [placement.StripeCount]placement.MemberSet
-	// isRelocated is true for a stripe whose holders are those of the new write, in another group.
+	// isRelocated is true for a stripe whose holders are not its sources.
 	isRelocated [placement.StripeCount]bool
-	// restored holds the items that the dealer has computed for the other slots.
-	restored [placement.StripeCount][placement.SlotsPerStripe][]byte
+	// restored holds, for each slot whose holder lacks the old item, that item or else the sums of paddedSums in sequence.
+	restored   [placement.StripeCount][placement.SlotsPerStripe][]byte
+	paddedSums [placement.StripeCount][placement.SlotsPerStripe]*sumSet
 	// isSkipped is true for a lost stripe, which a rebuild restores after the refresh.
 	isSkipped [placement.StripeCount]bool
 }
@@ -60,6 +64,8 @@ func (d *Dealer) locateValue(ctx context.Context, path string, filter WriteFilte
 			if stripe := index / positionCount; reply.IsReady {
 				answered[stripe] = answered[stripe].Add(nodes[index].Member)
 				terms.SetReport(d.Map, nodes[index], reply.Role.Suspension)
+				pair, _ := reply.Role.Suspension.GetPair()
+				s.mayHaveWriteQuorum = s.mayHaveWriteQuorum || pair != placement.Pair{}
 				if reply.Role.IsVoterOf(&s.layout) && !reply.Ballot.IsAbove(s.latest.Ballot) {
 					voters[stripe] = voters[stripe].Add(nodes[index].Member)
 				}
@@ -68,6 +74,8 @@ func (d *Dealer) locateValue(ctx context.Context, path string, filter WriteFilte
 		if !s.layout.IsReadQuorum(answered) {
 			continue
 		}
+		silentGroups := slices.DeleteFunc(slices.Clone(answered[:]), func(members placement.MemberSet) bool { return members != 0 })
+		s.mayHaveWriteQuorum = s.mayHaveWriteQuorum || len(silentGroups) < placement.SuspendedStripeCount
 		for index := range replies {
 			if index%positionCount < placement.SlotsPerStripe && replies[index].Value.WriteID == s.latest.Value.WriteID {
 				s.addHolder(nodes[index], &replies[index])
@@ -113,7 +121,7 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 	var nodes []placement.NodeID
 	var stripes []int
 	for stripe, found := range s.found {
-		if group := s.getGroup(stripe); found != sharing.AllSlots && !s.isSkipped[stripe] && d.Map.HasGroup(group) {
+		if group := s.getGroup(stripe); found != sharing.AllSlots && d.Map.HasGroup(group) && !d.Map.IsRemoved(group) {
 			// Homes precede spares, which give their copies back.
 			for _, member := range placement.GetPositions(s.layout.Key, group) {
 				nodes, stripes = append(nodes, placement.NodeID{Group: group, Member: member}), append(stripes, stripe)
@@ -138,10 +146,8 @@ func (d *Dealer) locateItems(ctx context.Context, target *Target, s *survey) err
 		}
 	}
 	d.locateReturnedItems(ctx, target.Path, s)
-	if target.MayHandOff && !target.IsBeforeMove {
-		if err := d.handOffStripe(ctx, target.Path, s); err != nil {
-			return err
-		}
+	if err := d.relocateStripes(ctx, target, s); err != nil {
+		return err
 	}
 	for stripe := range s.found {
 		switch missing := s.getMissingSlots(stripe); {
@@ -239,7 +245,8 @@ func (s *survey) addHolder(node placement.NodeID, reply *LocateReply) {
 		position < placement.SlotsPerStripe && position != int(reply.Slot) || s.isHolder(stripe, node) {
 		return
 	}
-	s.holders[stripe][reply.Slot], s.found[stripe], s.itemSize = node, s.found[stripe].Add(reply.Slot), size
+	s.sources[stripe][reply.Slot], s.holders[stripe][reply.Slot] = node, node
+	s.found[stripe], s.itemSize = s.found[stripe].Add(reply.Slot), size
 }
 
 // getLocations returns the locations of a write whose items have been on s.holders only.

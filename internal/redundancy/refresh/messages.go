@@ -77,14 +77,15 @@ func (m *LocateReply) Code(c *codec.Codec) {
 // DealRequest asks a node to add Delta to its item of PreviousWriteID.
 type DealRequest struct {
 	Path string
-	// PreviousWriteID is zero if Delta is the whole new item, because the dealer has restored the old one.
+	// PreviousWriteID is zero if the node need not have the old item: see [DealRequest.IsRestored] and [DealRequest.IsPadded].
 	PreviousWriteID sharing.WriteID
 	// Header names the sum.
 	Header      register.ItemHeader
 	Delta       []byte
 	DeltaDigest sharing.Digest
 	// Digests holds the digests of the stripe's sums. While it is nil, the node stores nothing.
-	Digests *sharing.StripeDigests
+	Digests    *sharing.StripeDigests
+	paddedSums *sumSet
 }
 
 // GetType implements [protocol.Request].
@@ -98,10 +99,17 @@ func (m *DealRequest) Code(c *codec.Codec) {
 	c.Bytes(&m.Delta)
 	c.Array(m.DeltaDigest[:])
 	codec.Optional(c, &m.Digests, (*sharing.StripeDigests).Code)
+	codec.Optional(c, &m.paddedSums, (*sumSet).Code)
+	c.Require(!m.IsPadded() || m.PreviousWriteID == sharing.WriteID{})
 }
 
-// IsRestored reports whether Delta is the whole new item.
-func (m *DealRequest) IsRestored() bool { return m.PreviousWriteID == sharing.WriteID{} }
+// IsRestored reports whether Delta is the whole new item, because the dealer has restored the old one.
+func (m *DealRequest) IsRestored() bool {
+	return m.PreviousWriteID == sharing.WriteID{} && !m.IsPadded()
+}
+
+// IsPadded reports whether Delta is the new item once for each of several sums, under pads that only the receiver can remove.
+func (m *DealRequest) IsPadded() bool { return m.paddedSums != nil }
 
 // DescribeDelta returns the message log's record of the receipt of m from peer.
 func (m *DealRequest) DescribeDelta(peer identity.Peer) msglog.Material {
@@ -118,6 +126,8 @@ func (m *DealRequest) DescribeDelta(peer identity.Peer) msglog.Material {
 type DealReply struct {
 	// IsAdded is true if the node computed the sum. If the request had digests, the sum is durable.
 	IsAdded bool
+	// HasUnequalSums is true if the request was padded, and its sums gave different items.
+	HasUnequalSums bool
 	// Digest is that of the sum.
 	Digest sharing.Digest
 	// Role is set if the request had digests.
@@ -127,6 +137,6 @@ type DealReply struct {
 // Code implements [codec.Message].
 func (m *DealReply) Code(c *codec.Codec) {
 	m.Role.Code(c)
-	c.Bool(&m.IsAdded)
+	c.Flags(&m.IsAdded, &m.HasUnequalSums)
 	c.Array(m.Digest[:])
 }

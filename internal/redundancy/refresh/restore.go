@@ -15,10 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-var (
-	errWrongItem    = errors.New("the result differs from its digest, and other helpers do not confirm it")
-	errTooManyItems = errors.New("which could determine the secret")
-)
+var errWrongItem = errors.New("the result differs from its digest, and other helpers do not confirm it")
 
 // FetchRequest asks a helper for its masked term of a missing item. It needs the right to read Path.
 // The reply is the helper's [register.Item], with the term as its Data.
@@ -81,33 +78,33 @@ func (s *survey) planRestorations() (specs []sharing.RepairSpec, err error) {
 			specs = append(specs, spec)
 		}
 	}
-	restoredCount := len(specs)
-	if slices.Contains(s.isRelocated[:], true) {
-		restoredCount += placement.SharesPerStripe
-	}
-	if restoredCount >= placement.ShareThreshold {
-		return nil, fmt.Errorf("%w: %d items are missing, %w", ErrUnavailable, restoredCount, errTooManyItems)
-	}
 	return specs, nil
 }
 
 func (s *survey) listHelpers(stripe int, slots sharing.SlotSet) (helpers []sharing.Helper) {
 	for slot := range slots.All() {
-		helpers = append(helpers, sharing.Helper{Participant: sharing.Participant{Member: s.holders[stripe][slot].Member}, Slot: slot})
+		helpers = append(helpers, sharing.Helper{Participant: sharing.Participant{Member: s.sources[stripe][slot].Member}, Slot: slot})
 	}
 	return helpers
 }
 
-// restoreItems computes s.restored. The masks of the terms hide all other items from the dealer.
+// restoreItems computes s.restored. The dealer itself restores up to 7 missing items, each from 3 neighbours and
+// checked by its digest. More could determine the secret, so they are then padded, as relocated items always are.
 func (d *Dealer) restoreItems(ctx context.Context, path string, s *survey) error {
 	specs, err := s.planRestorations()
 	if err != nil {
 		return err
 	}
-	if stripe := slices.Index(s.isRelocated[:], true); stripe >= 0 {
-		if err := d.restoreStripe(ctx, path, s, stripe); err != nil {
-			return err
+	var padded stripeSlots
+	for stripe, isRelocated := range s.isRelocated {
+		if isRelocated {
+			padded[stripe] = sharing.AllSlots
+		} else if len(specs) >= placement.ShareThreshold {
+			padded[stripe] = s.getMissingSlots(stripe)
 		}
+	}
+	if err := d.collectPaddedSums(ctx, path, s, padded); err != nil || len(specs) >= placement.ShareThreshold {
+		return err
 	}
 	failures := make([]error, len(specs))
 	d.RunAll(len(specs), func(index int) {
@@ -163,7 +160,7 @@ func (d *Dealer) sumTerms(ctx context.Context, s *survey, request *FetchRequest)
 	}()
 	d.RunAll(len(terms), func(index int) {
 		var reply register.Item
-		failures[index] = d.Call(ctx, s.holders[spec.Stripe][spec.Helpers[index].Slot], request, &reply)
+		failures[index] = d.Call(ctx, s.sources[spec.Stripe][spec.Helpers[index].Slot], request, &reply)
 		terms[index], digests[index] = reply.Data, reply.Digests[spec.TargetSlot]
 	})
 	if err := cmp.Or(failures...); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 // callTimeout bounds one exchange with a node, and the submission of a command. It
@@ -53,6 +54,7 @@ func (s *Session) GetDealer() *Dealer {
 		Map: s.coordinator.GetMap().Get(), Call: s.callNode, RunAll: rpc.RunAll, Submit: s.submitCommand,
 		NewTimestamp: s.coordinator.NewTimestamp, GetWallTime: s.coordinator.GetWallTime,
 		Random: rand.Reader, MessageLog: s.coordinator.GetMessageLog(),
+		NeedsSignedKeys: s.coordinator.GetPool().GetCredentials().GetPeer().Role == identity.RoleOperator,
 	}
 }
 

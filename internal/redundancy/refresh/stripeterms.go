@@ -1,56 +1,41 @@
 package refresh
 
 import (
-	"cmp"
-	"context"
-	"crypto/ecdh"
-	"crypto/hkdf"
-	"crypto/rand"
-	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/redundancy/rebuild"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
+	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
-// A dealer computes the items of an unavailable stripe as masked sums over 4 items of each of two other
-// stripes. The masks cancel only in a whole sum, so it learns that stripe and no other item. No digest of
-// the stripe is reachable, so it computes one sum without each other stripe, and requires all to be equal.
-const (
-	maskKeyLabel = "sharevault refresh mask key v1"
-	// sourceStripeCount stripes supply stripeHelperCount helpers. Each helper has a term in sumsPerHelper sums.
-	sourceStripeCount = placement.StripeCount - 1
-	stripeHelperCount = sourceStripeCount * placement.SharesPerStripe
-	sumsPerHelper     = sourceStripeCount - 1
-)
-
-var errSumsDiffer = errors.New("the sums over the other stripes differ")
-
-// stripeHelper is a holder with its X25519 key for masks. The dealer relays the keys unauthenticated,
-// because it may read the path anyway.
-type stripeHelper struct {
-	sharing.Holder
-	publicKey [32]byte
+// sumSet is some sums with the keys of their participants.
+type sumSet struct {
+	specs        []sharing.RelocationSpec
+	participants []participant
 }
 
-// StripeTermsRequest asks a helper for its masked terms of each slot of another stripe. It needs the
-// right to read Path. Without helpers, it asks only for the node's key.
+// Code implements [codec.Message].
+func (s *sumSet) Code(c *codec.Codec) {
+	codec.List(c, &s.specs, (*sharing.RelocationSpec).Code)
+	codec.List(c, &s.participants, (*participant).Code)
+	c.Require(len(s.specs) <= itemCount*maxSumCount && len(s.participants) <= 2*itemCount)
+}
+
+// StripeTermsRequest asks a helper for its padded term of each sum. Without sums, it asks only for the node's key.
 type StripeTermsRequest struct {
 	ListedWrite
-	// nonce is random, so that no two requests have the same masks.
-	nonce [16]byte
-	// target names the stripe and its group.
-	target sharing.Holder
-	// helpers holds 4 holders of each other stripe, in the order of the stripes.
-	helpers []stripeHelper
+	// HasSignedKeys is true if each key has the signature of its node. Otherwise the dealer could
+	// substitute its own and remove the pads, so it needs the right to read Path.
+	HasSignedKeys bool
+	sums          sumSet
 }
 
 // GetType implements [protocol.Request].
@@ -59,228 +44,153 @@ func (*StripeTermsRequest) GetType() protocol.Type { return protocol.TypeRefresh
 // Code implements [codec.Message].
 func (m *StripeTermsRequest) Code(c *codec.Codec) {
 	m.ListedWrite.Code(c)
-	c.Array(m.nonce[:])
-	m.target.Code(c)
-	codec.List(c, &m.helpers, func(helper *stripeHelper, c *codec.Codec) {
-		helper.Code(c)
-		c.Array(helper.publicKey[:])
-	})
-	c.Require(len(m.helpers) == 0 || len(m.helpers) == stripeHelperCount)
+	c.Bool(&m.HasSignedKeys)
+	m.sums.Code(c)
 }
 
-// getSpec returns the sum for slot without the helpers of the source stripe at omittedIndex.
-func (m *StripeTermsRequest) getSpec(omittedIndex int, slot sharing.Slot) *sharing.RebuildSpec {
-	spec := &sharing.RebuildSpec{RebuildID: m.nonce, WriteID: m.WriteID, Target: m.target}
-	spec.Target.Slot = slot
-	for index, helper := range m.helpers {
-		if index/placement.SharesPerStripe != omittedIndex {
-			spec.Helpers = append(spec.Helpers, helper.Holder)
-		}
-	}
-	return spec
-}
-
-// StripeTermsReply has the node's key, or else its terms.
+// StripeTermsReply has the node's key, or else its terms in the order of the request.
 type StripeTermsReply struct {
-	publicKey [32]byte
-	// terms is indexed by the omitted source stripe, and is empty for the helper's own.
-	terms [sourceStripeCount][placement.SlotsPerStripe][]byte
+	self  participant
+	terms [][]byte
 }
 
 // Code implements [codec.Message].
 func (m *StripeTermsReply) Code(c *codec.Codec) {
-	c.Array(m.publicKey[:])
-	for index := range m.terms {
-		for slot := range m.terms[index] {
-			c.Bytes(&m.terms[index][slot])
-		}
+	m.self.Code(c)
+	codec.List(c, &m.terms, func(term *[]byte, c *codec.Codec) { c.Bytes(term) })
+}
+
+// SentTerms describes a [StripeTermsReply] for the message log.
+type SentTerms struct {
+	// Item is the source of the terms. The caller must zero its Data.
+	Item  *register.Item
+	Terms []PaddedTerm
+}
+
+// PaddedTerm is one term with its sum and the public identifier of its pad.
+type PaddedTerm struct {
+	spec *sharing.RelocationSpec
+	pad  sharing.MaskID
+	data []byte
+}
+
+// DescribeSend returns the message log's record of sending t, a term of item, to dealer.
+func (t *PaddedTerm) DescribeSend(dealer identity.Peer, item *register.Item) msglog.Material {
+	material := msglog.DescribeItem(msglog.PurposeReadTerm, dealer, &register.Item{ItemHeader: item.ItemHeader, Data: t.data})
+	target := &t.spec.Target
+	material.IsSent, material.Pad, material.ReaderRole = true, t.pad, identity.RoleNode
+	material.Repair = sharing.RepairSpec{
+		RepairID: t.spec.RebuildID, WriteID: item.WriteID, Stripe: target.Stripe, TargetSlot: target.Slot,
+		Target: sharing.Participant{Member: target.Node.Member},
 	}
+	return material
 }
 
-// clearTerms zeroes the terms.
-func (m *StripeTermsReply) clearTerms() {
-	for index := range m.terms {
-		for _, term := range m.terms[index] {
-			clear(term)
-		}
-	}
-}
-
-// maskKey is a node's X25519 key, which it creates at the first use and keeps only in memory.
-type maskKey struct {
-	once sync.Once
-	key  *ecdh.PrivateKey
-	err  error
-}
-
-func (k *maskKey) getPrivateKey() (*ecdh.PrivateKey, error) {
-	k.once.Do(func() { k.key, k.err = ecdh.X25519().GenerateKey(rand.Reader) })
-	return k.key, k.err
-}
-
-// HandleStripeTerms answers request. If it returns terms, it also returns the item of which they are, for the
-// message log. The caller must zero its Data.
-func (h *Holder) HandleStripeTerms(request *StripeTermsRequest) (*StripeTermsReply, *register.Item, error) {
-	privateKey, err := h.maskKey.getPrivateKey()
-	if err != nil {
-		return nil, nil, fmt.Errorf("create the mask key: %w", err)
-	}
-	reply := &StripeTermsReply{publicKey: [32]byte(privateKey.PublicKey().Bytes())}
-	if len(request.helpers) == 0 {
-		return reply, nil, nil
+// HandleStripeTerms answers request. sent is nil unless the reply has terms.
+func (h *Holder) HandleStripeTerms(request *StripeTermsRequest) (reply *StripeTermsReply, sent *SentTerms, err error) {
+	if len(request.sums.specs) == 0 {
+		reply, err = h.describeKey(request.HasSignedKeys)
+		return reply, nil, err
 	}
 	if !h.Replica.IsReady() {
 		return nil, nil, errNotReady
 	}
-	item, isPresent := h.loadItem(h.Replica.Map.HashPath(request.Path), request.WriteID)
+	key := h.Replica.Map.HashPath(request.Path)
+	if request.HasSignedKeys {
+		if err := h.verifyParticipants(key, &request.sums); err != nil {
+			return nil, nil, err
+		}
+	}
+	item, isPresent := h.loadItem(key, request.WriteID)
 	if !isPresent {
 		return nil, nil, fmt.Errorf("node has no item of write %x", request.WriteID)
 	}
-	self := sharing.Holder{Node: h.Replica.Self, Stripe: int(item.Stripe), Slot: item.Slot}
-	if err := reply.computeTerms(request, stripeHelper{self, reply.publicKey}, privateKey, item.Data); err != nil {
+	reply, sent = new(StripeTermsReply), &SentTerms{Item: item}
+	if sent.Terms, err = h.computeTerms(&request.sums, item); err != nil {
 		clear(item.Data)
-		reply.clearTerms()
 		return nil, nil, err
 	}
-	return reply, item, nil
+	for _, term := range sent.Terms {
+		reply.terms = append(reply.terms, term.data)
+	}
+	return reply, sent, nil
 }
 
-// computeTerms sets the terms of self, whose item is data.
-func (m *StripeTermsReply) computeTerms(
-	request *StripeTermsRequest, self stripeHelper, privateKey *ecdh.PrivateKey, data []byte,
-) error {
-	selfIndex := slices.Index(request.helpers, self)
-	if selfIndex < 0 {
-		return errors.New("the helpers do not include this node with its item and key")
+func (h *Holder) describeKey(isSigned bool) (*StripeTermsReply, error) {
+	privateKey, err := h.maskKeys.getPrivateKey(h.Random)
+	if err != nil {
+		return nil, err
 	}
-	keys := map[placement.NodeID][32]byte{}
+	self := participant{node: h.Replica.Self, publicKey: [32]byte(privateKey.PublicKey().Bytes())}
+	if isSigned {
+		self.signature = rebuild.SignNodeKey(h.GetKeyAuthority().Credentials, keySignatureLabel, self.publicKey[:])
+	}
+	return &StripeTermsReply{self: self}, nil
+}
+
+// verifyParticipants requires that each key is that of its node, and that the signed map gives each target its stripe.
+func (h *Holder) verifyParticipants(key placement.KeyID, sums *sumSet) error {
+	primaries, authority := h.Replica.Map.Get().GetPrimaries(key), h.GetKeyAuthority()
+	for _, spec := range sums.specs {
+		target := spec.Target
+		position := placement.GetPositions(key, target.Node.Group).FindPosition(target.Node.Member)
+		if target.Node.Group != primaries[target.Stripe] || position < placement.SlotsPerStripe && position != int(target.Slot) {
+			return fmt.Errorf("node %v is neither the home nor a spare of slot %d of stripe %d", target.Node, target.Slot, target.Stripe)
+		}
+	}
+	for index := range sums.participants {
+		if err := authority.verifyKey(&sums.participants[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Holder) computeTerms(sums *sumSet, item *register.Item) ([]PaddedTerm, error) {
+	keys, err := h.maskKeys.derivePairwiseKeys(h.Random, sums.participants)
+	if err != nil {
+		return nil, err
+	}
 	defer clear(keys)
-	for _, helper := range request.helpers {
-		key, err := deriveMaskKey(privateKey, helper.publicKey, request.nonce)
+	self := sharing.Holder{Node: h.Replica.Self, Stripe: int(item.Stripe), Slot: item.Slot}
+	terms := make([]PaddedTerm, len(sums.specs))
+	for index := range terms {
+		term, spec := &terms[index], &sums.specs[index]
+		// The spec determines the pad, which must cover only one item.
+		if term.spec = spec; spec.WriteID != item.WriteID {
+			return nil, fmt.Errorf("a sum names write %x, expected %x", spec.WriteID, item.WriteID)
+		}
+		term.data, term.pad, err = spec.ComputeTerm(self, item.Data, func(node placement.NodeID) [32]byte { return keys[node] })
 		if err != nil {
-			return fmt.Errorf("derive the mask key for node %v: %w", helper.Node, err)
-		}
-		keys[helper.Node] = key
-	}
-	getKey := func(node placement.NodeID) [32]byte { return keys[node] }
-	for omittedIndex := range m.terms {
-		for slot := range sharing.AllSlots.All() {
-			if omittedIndex == selfIndex/placement.SharesPerStripe {
-				break
-			}
-			term, _, err := sharing.ComputeRebuildContribution(request.getSpec(omittedIndex, slot), self.Node, data, getKey)
-			if m.terms[omittedIndex][slot] = term; err != nil {
-				return err
-			}
+			return nil, err
 		}
 	}
-	return nil
+	return terms, nil
 }
 
-func deriveMaskKey(privateKey *ecdh.PrivateKey, peerKey [32]byte, nonce [16]byte) ([32]byte, error) {
-	publicKey, err := ecdh.X25519().NewPublicKey(peerKey[:])
-	if err != nil {
-		return [32]byte{}, err
-	}
-	secret, err := privateKey.ECDH(publicKey)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	defer clear(secret)
-	key, err := hkdf.Key(sha256.New, secret, nonce[:], maskKeyLabel, sha256.Size)
-	if err != nil {
-		return [32]byte{}, err
-	}
-	defer clear(key)
-	return [32]byte(key), nil
-}
+var errSumsDiffer = errors.New("the sums of one item differ, so a helper has sent a wrong term or has restarted")
 
-// restoreStripe computes s.restored for the whole of stripe.
-func (d *Dealer) restoreStripe(ctx context.Context, path string, s *survey, stripe int) error {
-	helpers, err := s.listStripeHelpers(stripe)
+// removePads returns the new item of request, if all its sums are equal.
+func (h *Holder) removePads(request *DealRequest) (item []byte, err error) {
+	specs := request.paddedSums.specs
+	if len(specs) == 0 || len(request.Delta)%len(specs) != 0 || !sharing.IsValidItemSize(len(request.Delta)/len(specs)) {
+		return nil, fmt.Errorf("%d bytes are not %d sums of a valid item size", len(request.Delta), len(specs))
+	}
+	keys, err := h.maskKeys.derivePairwiseKeys(h.Random, request.paddedSums.participants)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	request := &StripeTermsRequest{
-		ListedWrite: ListedWrite{Path: path, WriteID: s.latest.Value.WriteID},
-		target:      sharing.Holder{Node: s.holders[stripe][0], Stripe: stripe},
-	}
-	if _, err := io.ReadFull(d.Random, request.nonce[:]); err != nil {
-		return fmt.Errorf("read the random source: %w", err)
-	}
-	var replies [stripeHelperCount]StripeTermsReply
-	defer func() {
-		for index := range replies {
-			replies[index].clearTerms()
+	defer clear(keys)
+	sums, itemSize := slices.Clone(request.Delta), len(request.Delta)/len(specs)
+	defer clear(sums)
+	for index := range specs {
+		sum := sums[index*itemSize:][:itemSize]
+		if err := specs[index].RemovePads(sum, func(node placement.NodeID) [32]byte { return keys[node] }); err != nil {
+			return nil, err
 		}
-	}()
-	callHelpers := func() error {
-		var failures [stripeHelperCount]error
-		d.RunAll(len(helpers), func(index int) {
-			if err := d.Call(ctx, helpers[index].Node, request, &replies[index]); err != nil {
-				failures[index] = fmt.Errorf("%w: node %v: %w", ErrUnavailable, helpers[index].Node, err)
-			}
-		})
-		return cmp.Or(failures[:]...)
-	}
-	if err := callHelpers(); err != nil {
-		return err
-	}
-	for index := range helpers {
-		helpers[index].publicKey = replies[index].publicKey
-	}
-	request.helpers = helpers
-	if err := callHelpers(); err != nil {
-		return err
-	}
-	for slot := range sharing.AllSlots.All() {
-		if s.restored[stripe][slot], err = sumStripeTerms(&replies, slot, s.itemSize); err != nil {
-			return fmt.Errorf("%w: restore slot %d of stripe %d: %w", ErrUnavailable, slot, stripe, err)
+		if subtle.ConstantTimeCompare(sum, sums[:itemSize]) != 1 {
+			return nil, errSumsDiffer
 		}
 	}
-	return nil
-}
-
-// listStripeHelpers returns the holders of 4 independent items of each stripe other than target.
-func (s *survey) listStripeHelpers(target int) (helpers []stripeHelper, err error) {
-	for stripe, found := range s.found {
-		if stripe == target {
-			continue
-		}
-		var basis sharing.Basis
-		for slot := range found.All() {
-			if basis.AddItem(stripe, slot) {
-				helpers = append(helpers,
-					stripeHelper{Holder: sharing.Holder{Node: s.holders[stripe][slot], Stripe: stripe, Slot: slot}})
-			}
-		}
-		if !sharing.IsDecodable(stripe, found) {
-			return nil, s.newMissingItemError(stripe)
-		}
-	}
-	return helpers, nil
-}
-
-// sumStripeTerms returns the item of slot, if all its sums are equal and have itemSize bytes.
-func sumStripeTerms(
-	replies *[stripeHelperCount]StripeTermsReply, slot sharing.Slot, itemSize int,
-) (item []byte, err error) {
-	for omittedIndex := range sourceStripeCount {
-		terms := make([][]byte, 0, sumsPerHelper*placement.SharesPerStripe)
-		for index := range replies {
-			if index/placement.SharesPerStripe != omittedIndex {
-				terms = append(terms, replies[index].terms[omittedIndex][slot])
-			}
-		}
-		sum, err := sharing.SumContributions(terms)
-		if omittedIndex == 0 {
-			item = slices.Clone(sum)
-		}
-		isEqual := len(sum) == itemSize && subtle.ConstantTimeCompare(sum, item) == 1
-		if clear(sum); err != nil || !isEqual {
-			clear(item)
-			return nil, cmp.Or(err, errSumsDiffer)
-		}
-	}
-	return item, nil
+	return slices.Clone(sums[:itemSize]), nil
 }

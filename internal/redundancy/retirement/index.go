@@ -122,8 +122,12 @@ func (d *dueIndex) updateKey(key placement.KeyID, due []dueEntry) {
 func (d *dueIndex) takeWrites(
 	request *TakeRequest, clusterMap *placement.Map, uptime time.Duration,
 ) (names []sharing.WriteName, isStalled bool) {
-	// A dealer hands off the stripe of one unavailable group. That of a removed group awaits its rebuild.
-	const blockingWeight = 2
+	// A dealer hands off the stripe of one unavailable group, or of two after a failover. That of a removed
+	// group awaits its rebuild.
+	blockingWeight := uint8(placement.SuspendedStripeCount)
+	if clusterMap.SurvivalGoal == placement.GoalRegion {
+		blockingWeight++
+	}
 	var weights [placement.MaxGroupCount]uint8
 	for _, group := range request.UnavailableGroups {
 		if weights[group] = 1; isRemoved(clusterMap, group) {

@@ -57,7 +57,7 @@ type TakeRequest struct {
 	Table Table
 	// MinPriority omits the writes with fewer retired holders and, unless it is 0, the stalled ones.
 	MinPriority uint8
-	// UnavailableGroups omits the writes with two stripes there, or one in a removed group.
+	// UnavailableGroups omits the writes with more stripes there than a write quorum can lack, or one in a removed group.
 	UnavailableGroups []placement.GroupID
 	// RepairingGroups omits the writes with a stripe there that may wait for the repair.
 	RepairingGroups []placement.GroupID

@@ -9,6 +9,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/security/signing"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
@@ -43,6 +44,25 @@ func (n *node) admitFetch(request *transport.Request, write *refresh.ListedWrite
 	return err == nil
 }
 
+// admitStripeTerms also admits an operator who proves that the pads are those of nodes.
+func (n *node) admitStripeTerms(request *transport.Request, message *refresh.StripeTermsRequest) bool {
+	if message.HasSignedKeys && request.Peer.Role == identity.RoleOperator {
+		return n.admitRefresh(request, message.Path, 0)
+	}
+	return n.admitFetch(request, &message.ListedWrite)
+}
+
+// admitDeal fails request and returns false unless its sender may deal message. A dealer can choose an item
+// that it restores or pads.
+func (n *node) admitDeal(request *transport.Request, message *refresh.DealRequest) bool {
+	needsReadRight := message.IsRestored() || message.IsPadded() && request.Peer.Role != identity.RoleOperator
+	return n.admitRefresh(request, message.Path, message.Header.Birth) && (!needsReadRight || admitRestoration(request, message.Path))
+}
+
+func (n *node) getKeyAuthority() *refresh.KeyAuthority {
+	return &refresh.KeyAuthority{Credentials: n.pool.GetCredentials(), IsRevoked: n.revocations.IsRevoked}
+}
+
 // admitRefresh fails request and returns false unless its sender may refresh path.
 func (n *node) admitRefresh(request *transport.Request, path string, birth register.Timestamp) bool {
 	err := n.validateChange(path, birth)
@@ -74,7 +94,7 @@ func (n *node) serveRefresh(request *transport.Request) {
 		}
 	case protocol.TypeRefreshStripeTerms:
 		message := new(refresh.StripeTermsRequest)
-		if decodeBody(request, message) && n.admitFetch(request, &message.ListedWrite) {
+		if decodeBody(request, message) && n.admitStripeTerms(request, message) {
 			n.startTask(request, func(context.Context) (codec.Message, error) { return n.computeStripeTerms(request, message) })
 		}
 	default:
@@ -113,12 +133,21 @@ func (n *node) serveFetch(request *transport.Request, message *refresh.FetchRequ
 func (n *node) computeStripeTerms(
 	request *transport.Request, message *refresh.StripeTermsRequest,
 ) (codec.Message, error) {
-	reply, item, err := n.holder.HandleStripeTerms(message)
-	if item != nil {
-		n.logSentTerm(request, message.Path, item)
-		clear(item.Data)
+	reply, sent, err := n.holder.HandleStripeTerms(message)
+	if sent == nil {
+		return reply, err
 	}
-	return reply, err
+	defer clear(sent.Item.Data)
+	if !message.HasSignedKeys {
+		n.logSentTerm(request, message.Path, sent.Item) // The dealer may know the pads.
+		return reply, nil
+	}
+	for _, term := range sent.Terms {
+		if err := n.messageLog.AppendMaterial(new(term.DescribeSend(request.Peer, sent.Item))); err != nil {
+			return nil, err
+		}
+	}
+	return reply, nil
 }
 
 // logSentTerm records the whole item, of which a term reveals no more.
@@ -135,7 +164,7 @@ func (n *node) serveDeal(request *transport.Request, message *refresh.DealReques
 	material.KeyClass = msglog.ClassifyKey(&request.Peer, n.clusterMap.Get(), message.Path, material.Key)
 	if err := n.receipts.AddReceipt(&material); err != nil {
 		request.Fail(err.Error())
-	} else if n.admitRefresh(request, message.Path, message.Header.Birth) && (!message.IsRestored() || admitRestoration(request, message.Path)) {
+	} else if n.admitDeal(request, message) {
 		n.holder.HandleDeal(message, func(reply *refresh.DealReply) { codec.UseEncoding(reply, request.Reply) })
 	}
 }

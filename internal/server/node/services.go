@@ -77,7 +77,10 @@ func (n *node) createServices(settings *config.Node) {
 			return dialer.IsHostSilent(ctx, n.clusterMap.GetAddress(peer))
 		}
 	}
-	n.holder = &refresh.Holder{Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots, GetView: n.agent.GetView}
+	n.holder = &refresh.Holder{
+		Replica: n.replica, GetSpareSlots: n.agent.GetSpareSlots, GetView: n.agent.GetView,
+		GetKeyAuthority: n.getKeyAuthority, Random: n.random,
+	}
 	n.degraded = n.newDegradedService()
 	getBudget := func() repair.Budget {
 		size := n.getSize()

@@ -97,9 +97,11 @@ const (
 	// PurposeRead is a share in a reply to a client. Only the sender logs it.
 	PurposeRead
 	// PurposeRefresh is a delta from a dealer to a holder: the item of
-	// Material.PreviousWriteID plus that of Material.WriteID.
+	// Material.PreviousWriteID plus that of Material.WriteID. If the former is zero,
+	// it is the latter under pads that the holder knows.
 	PurposeRefresh
 	// PurposeReadTerm is a padded term for the combiner of a degraded read. Only the sender logs it.
+	// If Material.ReaderRole is that of a node, the combiner is a dealer, and the reader a holder of the new write.
 	PurposeReadTerm
 	purposeCount
 )

@@ -66,7 +66,8 @@ package msglog
 //   - A body has a varint length, and its integers and list lengths are varints. Specs have the encoding of
 //     the mask transcript.
 //   - Purposes are 0 store, 1 return, 2 repair, 3 rebuild, 4 read, 5 refresh and 6 term of a degraded read.
-//     The body of the last has the pad identifier (16) and the role before the spec.
+//     The body of the last has the pad identifier (16) and the role before the spec. With the role of a node,
+//     it is a term for the dealer of a refresh. A delta with a zero previous write ID is a new item under pads.
 //   - An even peer is 2 · (10 · group + member), a node of unknown incarnation. An odd one is 2 · index + 1
 //     in the segment's peer definitions.
 //   - A digest is the first 16 bytes of the item digest of the payload under the record's write ID, stripe

@@ -114,6 +114,38 @@ func TestRegionIsLostDuringItsFailoverAndAnotherIsAdded(t *testing.T) {
 	})
 }
 
+// With 4 remaining sites, the two handed-off stripes of about half of the secrets must swap their sites.
+func TestRebuildOfARegionKeepsEachStripeThatWasHandedOff(t *testing.T) {
+	runFailoverCluster(t, placement.GoalRegion, func(t *testing.T, c *failoverCluster) {
+		operator := c.newMapOperator()
+		earlier := c.createSecrets("lost", 12, smallSecretSize)
+		c.killNodes(listSitesNodes(4, 5)...)
+		c.waitForState(suspension.PhaseActive, 4, 5)
+		secrets := c.selectPairSecrets(generateSecrets("handed-off", 60, smallSecretSize), 4, 5)
+		c.writeOnce(c.client, secrets)
+
+		first := operator.runUntil(lostRegion, func(report *rebalance.Report) bool { return report.Rebuild != nil })
+		for path, value := range c.readValues(secrets) {
+			for _, location := range value.Locations {
+				require.False(t, c.clusterMap.IsRemoved(location.GetHolder()), "%s has the locations %+v", path, value.Locations)
+			}
+		}
+		last := operator.runUntil(rebalance.Change{}, nil)
+		require.Positive(t, first.RefreshedSecretCount+last.RefreshedSecretCount)
+		maps.Copy(secrets, earlier)
+		c.waitUntilSettled(secrets)
+		c.killNodes(listSitesNodes(0, 1)...)
+		c.verifySecrets(c.client, secrets)
+		c.killNodes(c.listRunningNodes()...)
+		for _, claim := range c.runAudit(t).Claims {
+			require.Contains(t, []audit.Status{audit.StatusProved, audit.StatusGap}, claim.Status, "%+v", claim)
+			for _, finding := range claim.Findings {
+				require.Regexp(t, "no log covers 7 or more members of group [45] ", finding)
+			}
+		}
+	})
+}
+
 // waitForRemovedNodesToFetchMap polls the sites 4 and 5, and offers them no map.
 func (c *failoverCluster) waitForRemovedNodesToFetchMap() {
 	c.t.Helper()

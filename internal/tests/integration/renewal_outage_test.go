@@ -60,5 +60,11 @@ func TestOnlyADealerThatMayReadGetsTheTermsOfAStripe(t *testing.T) {
 		}
 		operator := c.openOperatorSession().GetDealer()
 		require.ErrorContains(t, operator.Call(t.Context(), home, request, new(refresh.StripeTermsReply)), denialMessage)
+
+		// Only an operator can replace the right to read by signed keys.
+		request.HasSignedKeys = true
+		require.NoError(t, operator.Call(t.Context(), home, request, new(refresh.StripeTermsReply)))
+		writer := c.openRefreshSession(c.createPeerConfig(c.createRestrictedPeer("write:*"))).GetDealer()
+		require.ErrorContains(t, writer.Call(t.Context(), home, request, new(refresh.StripeTermsReply)), denialMessage)
 	})
 }
