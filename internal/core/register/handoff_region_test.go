@@ -194,7 +194,7 @@ func TestMoveAwaitsAReturnThatKeepsTheRegionLimit(t *testing.T) {
 		clusterMap.StartMove(key.GetRange(), 0, 5)
 		step, _ := PlanMove(clusterMap, key, &value)
 		require.Equal(t, testCase.expectedStep, step, name)
-		require.Empty(t, ListCyclicStripes(clusterMap, key, &value), name)
+		require.False(t, AwaitsLostMove(clusterMap, key, &value), name)
 
 		value.Locations[1].endHandoff()
 		step, _ = PlanMove(clusterMap, key, &value)

@@ -9,45 +9,46 @@ import (
 )
 
 // The stripes are in the groups 0 to 3. Group 5 is in the site of group 1.
-func TestListCyclicStripes(t *testing.T) {
+func TestStripesThatAwaitEachOtherMoveByRefresh(t *testing.T) {
 	groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}, {Site: 1}}
 	value := Value{Version: 1, Locations: GetHomeLocations([placement.StripeCount]placement.GroupID{0, 1, 2, 3})}
-	listStripes := func(targets [placement.StripeCount]placement.GroupID) []int {
+	getStep := func(targets [placement.StripeCount]placement.GroupID) MoveStep {
 		clusterMap := (&placement.Map{Sites: make([]placement.Site, len(groups)), Groups: groups, Ranges: [][placement.StripeCount]placement.GroupID{targets}}).CreateSuccessor()
-		return ListCyclicStripes(clusterMap, placement.KeyID{}, &value)
+		step, _ := PlanMove(clusterMap, placement.KeyID{}, &value)
+		return step
 	}
-	for targets, expectedStripes := range map[[placement.StripeCount]placement.GroupID][]int{
-		{0, 1, 2, 3}: nil,
-		{1, 0, 2, 3}: {0, 1},
-		{5, 0, 2, 3}: {0, 1},
-		{0, 2, 3, 1}: {1, 2, 3},
-		{1, 0, 3, 2}: {0, 1, 2, 3},
-		{4, 0, 2, 3}: nil,
-		{1, 0, 4, 3}: nil,
+	for targets, expectedStep := range map[[placement.StripeCount]placement.GroupID]MoveStep{
+		{0, 1, 2, 3}: MoveNone,
+		{1, 0, 2, 3}: MoveByRefresh,
+		{5, 0, 2, 3}: MoveByRefresh,
+		{0, 2, 3, 1}: MoveByRefresh,
+		{1, 0, 3, 2}: MoveByRefresh,
+		{4, 0, 2, 3}: MoveByCommand,
+		{1, 0, 4, 3}: MoveByCommand,
 	} {
-		require.Equal(t, expectedStripes, listStripes(targets), "the targets are %v", targets)
+		require.Equal(t, expectedStep, getStep(targets), "the targets are %v", targets)
 	}
 
 	value.Locations[0] = StripeLocation{PrimaryGroup: 4, IsHandedOff: true, HandoffGroup: 0}
-	require.Nil(t, listStripes([placement.StripeCount]placement.GroupID{4, 0, 2, 3}), "stripe 0 is leaving the site that stripe 1 awaits")
+	require.Equal(t, MoveAfterReturn, getStep([placement.StripeCount]placement.GroupID{4, 0, 2, 3}), "stripe 0 is leaving the site that stripe 1 awaits")
 }
 
 // The stripes are in the groups 0 to 3, and each group has its own site. A lost move starts only after
-// the unfinished move of its key range, so a stripe that can only await it must be listed.
-func TestListCyclicStripesBehindARemovedTarget(t *testing.T) {
+// the unfinished move of its key range, so a stripe that can only await it must not hold that up.
+func TestStripesBehindARemovedTargetAwaitTheLostMove(t *testing.T) {
 	value := Value{Version: 1, Locations: GetHomeLocations([placement.StripeCount]placement.GroupID{0, 1, 2, 3})}
 	for name, test := range map[string]struct {
-		targets         [placement.StripeCount]placement.GroupID
-		removed         placement.GroupID
-		expectedStripes []int
+		targets            [placement.StripeCount]placement.GroupID
+		removed            placement.GroupID
+		expectedIsAwaiting bool
 	}{
-		"cycle of 2":                     {[...]placement.GroupID{1, 0, 2, 3}, 0, []int{0}},
-		"cycle of 3":                     {[...]placement.GroupID{1, 2, 0, 3}, 0, []int{0, 1}},
-		"cycle of 4":                     {[...]placement.GroupID{1, 2, 3, 0}, 0, []int{0, 1, 2}},
-		"cycle beside a removed target":  {[...]placement.GroupID{1, 0, 4, 3}, 4, []int{0, 1}},
-		"another stripe can move":        {[...]placement.GroupID{1, 0, 4, 3}, 0, nil},
-		"the lost move has started":      {[...]placement.GroupID{1, 4, 2, 3}, 0, nil},
-		"a refresh can omit the blocker": {[...]placement.GroupID{1, 4, 2, 3}, 4, nil},
+		"cycle of 2":                    {[...]placement.GroupID{1, 0, 2, 3}, 0, true},
+		"cycle of 3":                    {[...]placement.GroupID{1, 2, 0, 3}, 0, true},
+		"cycle of 4":                    {[...]placement.GroupID{1, 2, 3, 0}, 0, true},
+		"cycle beside a removed target": {[...]placement.GroupID{1, 0, 4, 3}, 4, true},
+		"another stripe can move":       {[...]placement.GroupID{1, 0, 4, 3}, 0, false},
+		"the lost move has started":     {[...]placement.GroupID{1, 4, 2, 3}, 0, false},
+		"the blocker has no target":     {[...]placement.GroupID{1, 4, 2, 3}, 4, true},
 	} {
 		clusterMap := &placement.Map{
 			Sites:  make([]placement.Site, placement.MaxSiteCount),
@@ -55,6 +56,6 @@ func TestListCyclicStripesBehindARemovedTarget(t *testing.T) {
 			Ranges: [][placement.StripeCount]placement.GroupID{test.targets},
 		}
 		clusterMap.Groups[test.removed].State = placement.GroupRemoved
-		require.Equal(t, test.expectedStripes, ListCyclicStripes(clusterMap, placement.KeyID{}, &value), name)
+		require.Equal(t, test.expectedIsAwaiting, AwaitsLostMove(clusterMap, placement.KeyID{}, &value), name)
 	}
 }

@@ -25,6 +25,14 @@ func (m *moveModel) startWrite(holders [placement.StripeCount]placement.GroupID)
 	}
 }
 
+func (m *moveModel) refreshInPlace() {
+	var holders [placement.StripeCount]placement.GroupID
+	for stripe, location := range m.value.Locations {
+		holders[stripe] = location.GetHolder()
+	}
+	m.startWrite(holders)
+}
+
 // applySteps returns once a rebalance would stop waiting for the secret.
 func (m *moveModel) applySteps(t *testing.T) {
 	var key placement.KeyID
@@ -44,13 +52,13 @@ func (m *moveModel) applySteps(t *testing.T) {
 				return
 			}
 			require.False(t, m.hasEmptyStripe, "the refresh lacks a stripe under %v", m.clusterMap.Ranges)
-			var holders [placement.StripeCount]placement.GroupID
-			for stripe, location := range m.value.Locations.OmitBlockingStripe(m.clusterMap, key) {
-				holders[stripe] = location.GetHolder()
-			}
-			m.startWrite(holders)
+			m.refreshInPlace()
+		case MoveByRefresh:
+			require.False(t, slices.ContainsFunc(m.clusterMap.Ranges[0][:], m.clusterMap.IsRemoved))
+			m.startWrite(m.clusterMap.Ranges[0])
+			m.hasEmptyStripe = false
 		case MoveAfterReturn:
-			require.NotNil(t, ListCyclicStripes(m.clusterMap, key, &m.value), "the move stalls under %v with %+v", m.clusterMap.Ranges, m.value.Locations)
+			require.True(t, AwaitsLostMove(m.clusterMap, key, &m.value), "the move stalls under %v with %+v", m.clusterMap.Ranges, m.value.Locations)
 			return
 		case MoveNone:
 			return
@@ -70,17 +78,6 @@ func (m *moveModel) checkRegionLimit(t *testing.T, command Command) {
 	}
 	if !m.clusterMap.IsRemoved(source) && m.clusterMap.GetRegion(source) != region && m.clusterMap.ExceedsRegionLimit(stripeCount) {
 		t.Fatalf("region %s receives stripe %d of %+v under %v", region, command.Stripe, m.value.Locations, m.clusterMap.Ranges)
-	}
-}
-
-// breakCycle moves the lost stripe of a cycle to a fifth site.
-func (m *moveModel) breakCycle(t *testing.T) {
-	stripes := ListCyclicStripes(m.clusterMap, placement.KeyID{}, &m.value)
-	if m.value.Locations.FindLostStripe(m.clusterMap, stripes) >= 0 {
-		move, isFound := PlanCycleBreak(m.clusterMap, placement.KeyID{}, &m.value)
-		require.True(t, isFound)
-		m.clusterMap.Ranges[0][move.Stripe] = move.To
-		m.applySteps(t)
 	}
 }
 
@@ -126,7 +123,6 @@ func TestLostStripeReachesItsTargetUnderEveryAssignment(t *testing.T) {
 				}
 				clusterMap.Ranges[0] = next
 				after.applySteps(t)
-				after.breakCycle(t)
 				for stripe, location := range after.value.Locations {
 					require.False(t, clusterMap.IsRemoved(location.GetHolder()), "stripe %d stays in a removed group under %v", stripe, next)
 					isLost := slices.Contains(lostGroups, placement.GroupID(stripe))

@@ -7,16 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
-// lostRegionCounts classifies the placements of [moveHandoffsOfLostRegion].
-type lostRegionCounts struct{ completeCount, omittedCount, blockedCount int }
-
 // moveHandoffsOfLostRegion moves a secret whose stripes 0 and 1 were handed off for two further sites, which are then
-// lost. It enumerates the holders and both targets, in the sites of remainingRegions. It fails if a stripe is omitted
-// although the first target is in another site.
-func moveHandoffsOfLostRegion(t *testing.T, remainingRegions string) (counts lostRegionCounts) {
+// lost. It enumerates the holders and both targets, in the sites of remainingRegions. Each placement must keep
+// all stripes until the second target is known, and then reach the targets.
+func moveHandoffsOfLostRegion(t *testing.T, remainingRegions string) {
 	clusterMap := newRangeMap(remainingRegions + "zz")
 	lostGroups := []placement.GroupID{placement.GroupID(len(remainingRegions)), placement.GroupID(len(remainingRegions) + 1)}
 	assignments := slices.DeleteFunc(listAssignments(clusterMap), func(groups [placement.StripeCount]placement.GroupID) bool {
@@ -40,32 +36,21 @@ func moveHandoffsOfLostRegion(t *testing.T, remainingRegions string) (counts los
 			}
 			clusterMap.Ranges[0] = [...]placement.GroupID{targets[0], lostGroups[1], targets[2], targets[3]}
 			model.applySteps(t)
-			if clusterMap.Ranges[0] = targets; model.value.Locations.countLostStripes(clusterMap) > 0 {
-				require.Equal(t, targets[0], holders[1], "a stripe of %v is omitted for the targets %v", holders, targets)
-				counts.omittedCount++
-			} else if model.breakAllCycles(t) {
-				counts.completeCount++
-			} else {
-				counts.blockedCount++
+			require.Zero(t, model.value.Locations.countLostStripes(clusterMap), "a stripe of %v is omitted for the targets %v", holders, targets)
+			clusterMap.Ranges[0] = targets
+			model.applySteps(t)
+			// A rebuild has nothing to restore, so a refresh that awaits it can follow.
+			if RefreshAwaitsRebuild(clusterMap, placement.KeyID{}, &model.value) {
+				model.refreshInPlace()
 			}
+			require.False(t, model.hasEmptyStripe)
+			model.moveToTargets(t)
 		}
 	}
-	return counts
 }
 
-func TestHandoffsOfALostRegionPassThroughAThirdRegionWithAllStripes(t *testing.T) {
-	counts := moveHandoffsOfLostRegion(t, "aaabbbcc")
-	require.Zero(t, counts.blockedCount)
-	require.Positive(t, counts.completeCount)
-}
-
-func TestHandoffsOfALostRegionAwaitEachOthersRegion(t *testing.T) {
-	counts := moveHandoffsOfLostRegion(t, "aaabbb")
-	knownbugtest.ExpectSymptom(t, "lost-region-rebalance-fails-after-failover", counts.blockedCount > 0, "the placements are %+v", counts)
-}
-
-func TestHandoffOfALostRegionIsDiscardedToFreeItsSite(t *testing.T) {
-	counts := moveHandoffsOfLostRegion(t, "aabb")
-	require.Zero(t, counts.blockedCount)
-	knownbugtest.ExpectSymptom(t, "rebalance-discards-stripe-of-whole-secret", counts.omittedCount > 0, "the placements are %+v", counts)
+func TestHandoffsOfALostRegionReachTheirTargetsWithAllStripes(t *testing.T) {
+	for _, remainingRegions := range []string{"aabb", "aaabbb", "aaabbbcc"} {
+		t.Run(remainingRegions, func(t *testing.T) { moveHandoffsOfLostRegion(t, remainingRegions) })
+	}
 }

@@ -19,31 +19,17 @@ func newRangeMap(regions string) *placement.Map {
 	return clusterMap
 }
 
-// breakAllCycles reports whether the secret reaches its targets. After each break it restores the
-// targets, as the placement by distance does.
-func (m *moveModel) breakAllCycles(t *testing.T) (isComplete bool) {
-	targets := m.clusterMap.Ranges[0]
-	for range placement.StripeCount {
-		m.clusterMap.Ranges[0] = targets
-		m.applySteps(t)
-		if ListCyclicStripes(m.clusterMap, placement.KeyID{}, &m.value) == nil {
-			return true
-		}
-		move, isFound := PlanCycleBreak(m.clusterMap, placement.KeyID{}, &m.value)
-		if !isFound {
-			return false
-		}
-		m.clusterMap.Ranges[0][move.Stripe] = move.To
-		require.Zero(t, m.clusterMap.CountRangesBeyondRegionLimit())
-		m.applySteps(t)
+// moveToTargets requires that the secret reaches its targets.
+func (m *moveModel) moveToTargets(t *testing.T) {
+	m.applySteps(t)
+	for stripe, location := range m.value.Locations {
+		require.Equal(t, m.clusterMap.Ranges[0][stripe], location.GetHolder(), "the targets are %v", m.clusterMap.Ranges[0])
 	}
-	t.Fatalf("the cycle breaks do not end under %v with %+v", targets, m.value.Locations)
-	return false
 }
 
 // Group 4 holds stripe 1 for group 1, which is lost while stripe 0 moves from group 0 to group 5.
 func TestMoveBesideALostPrimaryGroupKeepsTheRegionLimit(t *testing.T) {
-	for regions, expectedIsComplete := range map[string]bool{"bbacaa": false, "bbacaad": true, "bbacaac": true} {
+	for _, regions := range []string{"bbacaa", "bbacaad", "bbacaac"} {
 		model := moveModel{clusterMap: newRangeMap(regions)}
 		model.startWrite([...]placement.GroupID{0, 4, 2, 3})
 		model.value.Locations[1] = StripeLocation{PrimaryGroup: 1, IsHandedOff: true, HandoffGroup: 4}
@@ -54,8 +40,7 @@ func TestMoveBesideALostPrimaryGroupKeepsTheRegionLimit(t *testing.T) {
 		require.Equal(t, initialLocations, model.value.Locations, regions)
 
 		model.clusterMap.Ranges[0][1] = 0
-		require.Equal(t, expectedIsComplete, model.breakAllCycles(t), regions)
-		require.Equal(t, expectedIsComplete, model.value.Locations != initialLocations, regions)
+		model.moveToTargets(t)
 	}
 }
 
@@ -72,10 +57,7 @@ func TestEveryMoveKeepsTheRegionLimitAndEnds(t *testing.T) {
 			clusterMap.Ranges[0] = targets
 			model := moveModel{clusterMap: clusterMap}
 			model.startWrite(holders)
-			require.True(t, model.breakAllCycles(t), "the holders are %v, and the targets %v", holders, targets)
-			for stripe, location := range model.value.Locations {
-				require.Equal(t, targets[stripe], location.GetHolder())
-			}
+			model.moveToTargets(t)
 		}
 	}
 }

@@ -173,12 +173,12 @@ func TestHandoffThatCannotReturnBlocksOnlyItsOwnSecret(t *testing.T) {
 		require.Equal(t, 1, m.report.PostponedKeyCount)
 		require.EqualValues(t, 5, m.state.Retained[0].Locations[0].PrimaryGroup)
 
-		_, err := m.moveRemainingSecrets(t.Context())
+		err := m.moveAllSecrets(t.Context(), waitOfRetainedVersion)
 		require.ErrorIs(t, err, ErrStalled, "the run must not succeed without the secret")
 		require.Equal(t, errAwaitsReturn.Error(), m.report.LastError)
 
 		m.blocked.Locations[1] = register.StripeLocation{PrimaryGroup: 1}
-		_, err = m.moveRemainingSecrets(t.Context())
+		err = m.moveAllSecrets(t.Context(), waitOfRetainedVersion)
 		require.NoError(t, err)
 		require.EqualValues(t, 5, m.state.Locations[0].PrimaryGroup)
 		require.Zero(t, m.report.PostponedKeyCount)
@@ -189,7 +189,7 @@ func TestBlockedRetainedVersionBlocksNoRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newBlockedMove(t, true)
 		require.NoError(t, m.finishMoves(t.Context()))
-		_, err := m.moveRemainingSecrets(t.Context())
+		err := m.moveAllSecrets(t.Context(), waitOfRetainedVersion)
 		require.NoError(t, err)
 		require.EqualValues(t, 5, m.state.Locations[0].PrimaryGroup)
 		require.Equal(t, 1, m.report.PostponedKeyCount)

@@ -2,11 +2,14 @@ package rebalance
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -44,7 +47,14 @@ func TestKeyRangeReplacesTwoLostGroupsInTurn(t *testing.T) {
 }
 
 func TestInheritanceAwaitsNoRemovedTarget(t *testing.T) {
-	r := newLostCycleRunner(t, 5)
+	groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 0}, {Site: 4}}
+	initial, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 5), groups)
+	require.NoError(t, err)
+	current := initial.CreateSuccessor()
+	current.Groups[0].State = placement.GroupRemoved
+	current.Ranges = slices.Repeat([][placement.StripeCount]placement.GroupID{{1, 4, 2, 3}}, placement.RangeCount)
+	r := &runner{Session: &Session{current: current, maps: &mapsync.Exchanger{Map: placement.NewLiveMap(current)}}}
+	r.StallTimeout = time.Minute
 	r.current.StartMove(0, 0, 0)
 	r.current.StartMove(1, 0, 5)
 	var isAsked [6]atomic.Bool

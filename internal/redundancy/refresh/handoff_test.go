@@ -82,25 +82,29 @@ func TestRenewalContinuesWhileASiteIsUnreachable(t *testing.T) {
 }
 
 func TestStripeTermsAreMaskedAndAWrongOneIsDetected(t *testing.T) {
-	for liarStripe := 1; liarStripe < placement.StripeCount; liarStripe++ {
+	// The stripes 1 and 2 supply all helpers.
+	for liarStripe := 1; liarStripe <= 2; liarStripe++ {
 		c := newClusterWithOutage(t, 0)
 		previousID := c.chosen.State.WriteID
 		c.dealer.Call = func(
 			ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message,
 		) error {
-			assert.NotEqual(t, protocol.TypeRefreshDeal, request.GetType())
+			if deal, isDeal := request.(*DealRequest); isDeal {
+				assert.Nil(t, deal.Digests, "no node may store an item")
+			}
 			err := c.callHolder(ctx, node, request, reply)
-			if fetch, isFetch := request.(*StripeTermsRequest); isFetch && len(fetch.helpers) > 0 && err == nil {
+			if fetch, isFetch := request.(*StripeTermsRequest); isFetch && len(fetch.sums.specs) > 0 && err == nil {
 				// Without masks, a term would depend only on the item and its coefficient.
-				other, otherReply, terms := *fetch, new(StripeTermsReply), &reply.(*StripeTermsReply).terms
-				other.nonce[0]++
+				other, otherReply, terms := *fetch, new(StripeTermsReply), reply.(*StripeTermsReply).terms
+				other.sums.specs = slices.Clone(other.sums.specs)
+				for index := range other.sums.specs {
+					other.sums.specs[index].RebuildID[0]++
+				}
 				assert.NoError(t, c.callHolder(ctx, node, &other, otherReply))
-				for index := range terms {
-					if term := terms[index][6]; len(term) > 0 {
-						assert.NotEqual(t, otherReply.terms[index][6], term)
-						if node == c.layout.GetNode(liarStripe, 1) {
-							term[0] ^= 1
-						}
+				for index, term := range terms {
+					assert.NotEqual(t, otherReply.terms[index], term)
+					if node == c.layout.GetNode(liarStripe, 1) && fetch.sums.specs[index].Target.Slot == 6 {
+						term[0] ^= 1
 					}
 				}
 			}
@@ -112,13 +116,14 @@ func TestStripeTermsAreMaskedAndAWrongOneIsDetected(t *testing.T) {
 	}
 }
 
-func TestHandedOffStripeCountsAsFourRestoredItems(t *testing.T) {
+func TestDealerHandsOffAStripeAndRestoresFourItems(t *testing.T) {
 	c := newClusterWithOutage(t, 0)
 	for index := range placement.SharesPerStripe {
 		require.NoError(t, c.getReplica(1+index/2, index%2).RemoveItem(c.layout.Key, c.chosen.State.WriteID))
 	}
 	_, err := c.dealer.renewPath(t.Context(), Target{Path: testPath, MayRestoreItems: true})
-	require.ErrorIs(t, err, errTooManyItems)
+	require.NoError(t, err)
+	c.verifyItems()
 }
 
 func TestRenewalHandsOffOnlyWithinTheRegionLimit(t *testing.T) {
@@ -134,7 +139,7 @@ func TestRenewalHandsOffOnlyWithinTheRegionLimit(t *testing.T) {
 		s := &survey{layout: clusterMap.GetLayout(clusterMap.HashPath(fmt.Sprint(index)))}
 		s.latest.Value.Locations = register.GetHomeLocations(s.layout.Primaries)
 		for stripe := range placement.StripeCount {
-			receivers := s.listReceivingGroups(clusterMap, stripe)
+			receivers := s.listReceivingGroups(clusterMap, &s.latest.Value.Locations, stripe)
 			require.NotEmpty(t, receivers)
 			for _, receiver := range receivers {
 				holders, stripeCounts := s.layout.Primaries, map[string]int{}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
-	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
@@ -84,15 +84,18 @@ func TestRenewalTakesTheFewestSparesFirst(t *testing.T) {
 
 func TestRestorationNeverFetchesEnoughForTheSecret(t *testing.T) {
 	for missingCount := 1; missingCount <= 2*placement.StripeCount; missingCount++ {
-		s := new(survey)
-		for stripe := range s.found {
-			s.found[stripe], s.vacant[stripe] = sharing.AllSlots, placement.AllMembers
-		}
+		c := newMemoryCluster(t)
+		writeID := c.commitWrite(dueAge, isAnyNode)
 		for index := range missingCount {
-			stripe := index % placement.StripeCount
-			s.found[stripe] = s.found[stripe].Remove(sharing.Slot(index / placement.StripeCount))
+			require.NoError(t, c.getReplica(index%placement.StripeCount, index/placement.StripeCount).RemoveItem(c.layout.Key, writeID))
 		}
-		_, err := s.planRestorations()
-		require.Equal(t, missingCount >= placement.ShareThreshold, err != nil, "%d missing items gave the error %v", missingCount, err)
+		var hasFetched atomic.Bool
+		c.dealer.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+			hasFetched.CompareAndSwap(false, request.GetType() == protocol.TypeRefreshFetch)
+			return c.callHolder(ctx, node, request, reply)
+		}
+		_, err := c.dealer.RefreshPath(t.Context(), Target{Path: testPath, MayRestoreItems: true})
+		require.NoError(t, err)
+		require.Equal(t, missingCount < placement.ShareThreshold, hasFetched.Load(), "%d items are missing", missingCount)
 	}
 }

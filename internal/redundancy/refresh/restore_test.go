@@ -2,7 +2,6 @@ package refresh
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,7 +13,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // commitDamagedWrite commits a write that lacks the first slotCount items of each stripe.
@@ -49,11 +47,16 @@ func TestDealerRestoresAnItemOfEachStripeAndReceivesNoOther(t *testing.T) {
 	}
 }
 
-func TestRenewalStopsAtEightItemsWithoutASpare(t *testing.T) {
+func TestRenewalRestoresEightItemsOfWhichTheDealerReceivesNone(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.commitDamagedWrite(2)
+	c.dealer.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		assert.NotEqual(t, protocol.TypeRefreshFetch, request.GetType())
+		return c.callHolder(ctx, node, request, reply)
+	}
 	_, err := c.dealer.RefreshPath(t.Context(), Target{Path: testPath, MayRestoreItems: true})
-	knownbugtest.ExpectSymptom(t, "power-loss-during-repair-stops-repair", errors.Is(err, errTooManyItems), "the error is %v", err)
+	require.NoError(t, err)
+	c.verifyItems()
 }
 
 type fullStorage struct{ replica.Storage }

@@ -13,36 +13,62 @@ import (
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
-// A stripe that returns to a former site needs a refresh first, which a version that has lost a stripe fails.
+// drainHolderOfOldVersion drains a group that holds a stripe of version 1, whose move needs a refresh. loseItems
+// damages that version.
+func (c *cluster) drainHolderOfOldVersion(
+	operator *mapOperator, secrets secretSet, stallTimeout time.Duration, loseItems func(),
+) (report *rebalance.Report, err error) {
+	c.writeSecrets(c.client, secrets)
+	// The group of a new site takes one stripe of one key range from group 3.
+	layout, holder := c.getLayout(secrets.listPaths()[0]), operator.addGroup(4)
+	stripe, _ := layout.FindStripe(3)
+	require.NoError(c.t, operator.runSession(func(session *rebalance.Session) error {
+		next, err := session.CreateSuccessor()
+		require.NoError(c.t, err)
+		return session.Publish(c.t.Context(), next)
+	}))
+	operator.publishChange(func(next *placement.Map) { next.StartMove(layout.Key.GetRange(), stripe, holder) })
+	operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool {
+		return report.Phase == rebalance.PhaseWaiting
+	})
+	loseItems()
+	c.writeSecrets(c.client, secrets)
+
+	err = operator.runSession(func(session *rebalance.Session) (err error) {
+		report, err = session.Run(c.t.Context(), rebalance.Options{
+			Change:         rebalance.Change{Drained: rebalance.Selection{Groups: []placement.GroupID{holder}}},
+			BytesPerSecond: rebalance.DefaultBytesPerSecond, BatchRangeCount: placement.RangeCount, StallTimeout: stallTimeout,
+		})
+		return err
+	})
+	return report, err
+}
+
+func TestDrainMovesAnOldVersionThatHasLostAStripe(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets := c.createRetainingPaths(1)
+		report, err := c.drainHolderOfOldVersion(c.newMapOperator(), secrets, waitTimeout, func() {
+			c.replaceNodes(listSiteNodes(0)...)
+			c.waitUntilUndecodable(1)
+		})
+		require.NoError(t, err)
+		require.Len(t, report.RemovedGroups, 1)
+		require.Equal(t, 16, c.waitUntilHealthy().MinShareCount)
+		secret, err := c.client.GetVersion(t.Context(), secrets.listPaths()[0], 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, secret.Version)
+	})
+}
+
 func TestDrainNamesAnOldVersionThatCannotMove(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
 		secrets, operator := c.createRetainingPaths(1), c.newMapOperator()
 		path := secrets.listPaths()[0]
-		c.writeSecrets(c.client, secrets)
-		// The group of a new site takes one stripe of one key range from group 3.
-		layout, holder := c.getLayout(path), operator.addGroup(4)
-		stripe, _ := layout.FindStripe(3)
-		require.NoError(t, operator.runSession(func(session *rebalance.Session) error {
-			next, err := session.CreateSuccessor()
-			require.NoError(t, err)
-			return session.Publish(t.Context(), next)
-		}))
-		operator.publishChange(func(next *placement.Map) { next.StartMove(layout.Key.GetRange(), stripe, holder) })
-		operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool {
-			return report.Phase == rebalance.PhaseWaiting
-		})
-		c.replaceNodes(listSiteNodes(0)...)
-		c.waitUntilUndecodable(1)
-		c.writeSecrets(c.client, secrets)
-
-		drained := rebalance.Selection{Groups: []placement.GroupID{holder}}
-		var report *rebalance.Report
-		err := operator.runSession(func(session *rebalance.Session) (err error) {
-			report, err = session.Run(t.Context(), rebalance.Options{
-				Change: rebalance.Change{Drained: drained}, BytesPerSecond: rebalance.DefaultBytesPerSecond,
-				BatchRangeCount: placement.RangeCount, StallTimeout: 4 * time.Second,
-			})
-			return err
+		report, err := c.drainHolderOfOldVersion(operator, secrets, 4*time.Second, func() {
+			for site := range 3 {
+				c.replaceNodes(listSiteNodes(site)...)
+				c.waitUntilUndecodable(site + 1)
+			}
 		})
 		knownbugtest.ExpectSymptom(t, "old-version-stalls-drain", errors.Is(err, rebalance.ErrStalled), "the drain returned the error %v", err)
 		require.Equal(t, []rebalance.BlockedVersion{{Path: path, Version: 1}}, report.BlockedVersions)
@@ -51,7 +77,7 @@ func TestDrainNamesAnOldVersionThatCannotMove(t *testing.T) {
 		_, err = c.client.ApplyToVersions(t.Context(), path, client.ActionDestroy, []uint64{1})
 		require.NoError(t, err)
 		report = operator.runUntil(rebalance.Change{}, nil)
-		require.Equal(t, drained.Groups, report.RemovedGroups)
+		require.Equal(t, []placement.GroupID{4}, report.RemovedGroups)
 		require.Empty(t, report.BlockedVersions)
 		c.verifySecrets(c.client, secrets)
 	})

@@ -73,6 +73,8 @@ type writeRecord struct {
 	split  *sharing.Split
 	// previous is the write that this one refreshes, or nil.
 	previous *writeRecord
+	// paddedSlots holds the items that a dealer has sent under pads.
+	paddedSlots [placement.StripeCount]sharing.SlotSet
 	// version is 0 until a proposal of the write is announced as chosen.
 	version uint64
 	slots   map[recipient]sharing.Slot
@@ -257,6 +259,7 @@ func (c *checker) checkStoredItem(m *machine, data []byte) {
 	var item register.Item
 	decodeMessage(data, &item)
 	write := c.writes[item.WriteID]
+	c.checkRelocatedItems(write, &item)
 	if !bytes.Equal(item.Data, write.split.Items[item.Stripe][item.Slot]) || item.Digests != write.split.Digests[item.Stripe] {
 		c.reportViolation(errWrongItem, "node %v, write %x, stripe %d, slot %d", m.id, write.id[:4], item.Stripe, item.Slot)
 	}

@@ -209,11 +209,11 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	w := o.world
 	step, command := register.PlanMove(w.clusterMap, path.key, value)
 	w.logEvent("move %s, reported by %v: step %d, stripe %d", path.name, reporter, step, command.Stripe)
-	if step == register.MoveAfterRefresh {
-		outcome, err := o.dealer.RefreshPath(context.Background(), refresh.Target{Path: path.name, WriteID: value.WriteID, IsBeforeMove: true})
+	if step == register.MoveAfterRefresh || step == register.MoveByRefresh {
+		outcome, err := o.dealer.RefreshPath(context.Background(), refresh.NewMoveTarget(path.name, value.WriteID, step))
 		w.logEvent("refresh of %s before its move: %q, error %v", path.name, outcome, err)
 	}
-	if write := w.checker.writes[value.WriteID]; w.now > w.faultPeriod && path.chosen.State.HasWrite(write.id) && (write.isBeyondRepair() || w.hasCycle(path, value)) {
+	if write := w.checker.writes[value.WriteID]; w.now > w.faultPeriod && path.chosen.State.HasWrite(write.id) && write.isBeyondRepair() {
 		// The simulation has no rebuild, so a new version replaces a write that needs one, and a destroy ends it.
 		kind, version := history.Put, uint64(0)
 		if w.hasHistory() && path.knownVersion > value.Version {
@@ -238,24 +238,6 @@ func (o *operator) moveKey(reporter placement.NodeID, path *pathRecord, value *r
 	if step == register.MoveByCommand && decision.Value.Locations[command.Stripe] == command.Target {
 		w.counters[counterMovedStripes]++
 	}
-}
-
-// hasCycle reports whether a stripe of value and others each wait for the holder of the
-// next. That takes a secret which 3 moves of its range have left behind.
-func (w *world) hasCycle(path *pathRecord, value *register.Value) bool {
-	targets := w.clusterMap.GetPrimaries(path.key)
-	for start := range targets {
-		for stripe, length := start, 0; stripe >= 0 && length < placement.StripeCount; length++ {
-			stripe = slices.IndexFunc(value.Locations[:], func(location register.StripeLocation) bool { return location.GetHolder() == targets[stripe] })
-			if stripe == start {
-				if length > 0 {
-					return true
-				}
-				break
-			}
-		}
-	}
-	return false
 }
 
 func (r *writeRecord) isBeyondRepair() bool {

@@ -195,7 +195,7 @@ func (w *world) recordMessage(sender, receiver hostIndex, messageType protocol.T
 	for _, field := range [...]uint64{uint64(w.now), uint64(sender), uint64(receiver), uint64(messageType), uint64(len(body))} {
 		w.traceDigest = w.traceDigest*multiplier + field
 	}
-	isSealed := messageType.IsRepair() || messageType == protocol.TypeReturn || messageType == protocol.TypeRefreshStripeTerms
+	isSealed := messageType.IsRepair() || messageType == protocol.TypeReturn
 	if w.hashesPayloads && !isSealed {
 		w.traceDigest = crc64.Update(w.traceDigest, traceTable, body)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
@@ -125,22 +126,53 @@ func (c *checker) recordRestoration(dealer *endpoint, request *refresh.StripeTer
 // checkDelta derives the item that m must store for request, and counts it as received.
 func (c *checker) checkDelta(dealer *endpoint, m *machine, request *refresh.DealRequest) {
 	header, previous := &request.Header, c.writes[request.PreviousWriteID]
-	if request.IsRestored() {
+	if request.IsPadded() {
 		previous = c.restoredWrites[dealer]
 	}
 	if c.writes[header.WriteID] == nil {
 		c.addWrite(&writeRecord{id: header.WriteID, path: previous.path, value: previous.value, secret: previous.secret, split: new(sharing.Split), previous: previous})
 	}
-	sum, split := bytes.Clone(previous.split.Items[header.Stripe][header.Slot]), c.writes[header.WriteID].split
-	if request.IsRestored() {
-		sum = bytes.Clone(request.Delta) // A read of that stripe checks it.
-		c.world.counters[counterRestoredItems]++
-	} else if err := sharing.AddDelta(sum, request.Delta); err != nil {
+	split := c.writes[header.WriteID].split
+	c.checkReceipt(m, &register.Item{ItemHeader: *header})
+	if request.IsPadded() {
+		// Only the holder can remove the pads, so checkRelocatedItems judges what it stores.
+		if c.world.counters[counterRestoredItems]++; request.Digests != nil {
+			split.Digests[header.Stripe] = *request.Digests
+		}
+		c.writes[header.WriteID].paddedSlots[header.Stripe] |= sharing.SlotSet(0).Add(header.Slot)
+		return
+	}
+	sum := bytes.Clone(previous.split.Items[header.Stripe][header.Slot])
+	if err := sharing.AddDelta(sum, request.Delta); err != nil {
 		sum = nil // The holder must refuse a delta of a false size, so no stored item matches.
 	}
 	split.Items[header.Stripe][header.Slot] = sum
 	split.Digests[header.Stripe][header.Slot] = sharing.HashItem(header.WriteID, int(header.Stripe), header.Slot, sum)
-	c.checkReceipt(m, &register.Item{ItemHeader: *header})
+}
+
+// checkRelocatedItems records the first stored copy of a padded item. Once write has all its items, the shares
+// of each two adjacent stripes must give its secret.
+func (c *checker) checkRelocatedItems(write *writeRecord, item *register.Item) {
+	items := &write.split.Items
+	if !write.paddedSlots[item.Stripe].Contains(item.Slot) || items[item.Stripe][item.Slot] != nil {
+		return
+	}
+	items[item.Stripe][item.Slot] = bytes.Clone(item.Data)
+	var shares []sharing.Share
+	for stripe := range items {
+		for slot := range sharing.Slot(placement.SharesPerStripe) {
+			if shares = append(shares, sharing.Share{Stripe: stripe, Slot: slot, Data: items[stripe][slot]}); items[stripe][slot] == nil {
+				return
+			}
+		}
+	}
+	lineage := c.listLineage(write.id)
+	for start := 0; start+placement.ShareThreshold <= len(shares); start += placement.SharesPerStripe {
+		secret, err := sharing.CombineShares(write.path.name, lineage[len(lineage)-1], shares[start:][:placement.ShareThreshold])
+		if err != nil || !bytes.Equal(secret, write.secret) {
+			c.reportViolation(errDivergentState, "the shares from index %d of write %x do not give its secret: %v", start, write.id[:4], err)
+		}
+	}
 }
 
 // checkVersion requires that the write of proposal descends by refreshes from its put,
