@@ -49,7 +49,8 @@ func (s *NameSet) AddName(name string) error {
 // CheckSiteNames returns an error for each name or region of sites that [NameSet.AddName] refuses,
 // and for each repeated name.
 func CheckSiteNames(sites []Site) (violations error) {
-	var names, regions NameSet
+	var names NameSet
+	var regions regionSet
 	for index, site := range sites {
 		if err := names.AddName(site.Name); err != nil {
 			violations = errors.Join(violations, fmt.Errorf("site %+q: name %w", site.Name, err))
@@ -93,7 +94,8 @@ func (m *Map) SetSite(index int, corrected Site) error {
 	if other := m.FindSite(corrected.Name); other >= 0 && other != index {
 		return fmt.Errorf("name is %q, which site %d has or had, expected an unused one", corrected.Name, other)
 	}
-	var names, regions NameSet
+	var names NameSet
+	var regions regionSet
 	isKnownRegion := corrected.Region == m.Sites[index].Region
 	for _, other := range m.listSitesInUse(index) {
 		_, _ = names.AddName(other.Name), regions.AddName(other.Region)
