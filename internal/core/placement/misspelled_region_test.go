@@ -29,6 +29,6 @@ func TestMisspelledRegionHoldsThreeStripes(t *testing.T) {
 		return rangeCount
 	}
 	require.Zero(t, countExposedRanges("east"))
-	rangeCount := countExposedRanges("esat")
+	rangeCount := countExposedRanges("atlantic")
 	knownbugtest.ExpectSymptom(t, "misspelled-region-holds-three-stripes", rangeCount > 0, "%d key ranges have 3 stripes in the east", rangeCount)
 }
