@@ -64,7 +64,7 @@ func (c *cluster) watchRegionLimit(secrets secretSet) (stopWatching func() error
 }
 
 // Group 4 holds a stripe for group 1, which is lost while the stripe of group 0 moves to the region of group 4.
-// No further site can break that cycle.
+// No further site can take either, so one refresh moves both.
 func TestMoveBesideALostPrimaryGroupKeepsTheRegionLimit(t *testing.T) {
 	runCluster(t, clusterOptions{regions: "bbacaa"}, func(t *testing.T, c *cluster) {
 		var path string
@@ -97,12 +97,7 @@ func TestMoveBesideALostPrimaryGroupKeepsTheRegionLimit(t *testing.T) {
 			return err
 		})
 		require.NoError(t, stopWatching())
-		require.ErrorContains(t, err, path)
-		c.verifySecrets(c.openClient(""), handedOff)
-		require.NoError(t, c.readDisks(c.listRunningNodes()...).checkWholeWrites(c.readValues(secrets)))
-
-		c.writeSecrets(c.client, handedOff)
-		operator.runUntil(rebalance.Change{}, nil)
+		require.NoError(t, err)
 		secrets[path] = handedOff[path]
 		c.waitUntilSettled(secrets)
 		c.killNodes(slices.Concat(listSiteNodes(2), listSiteNodes(4), listSiteNodes(5))...)
