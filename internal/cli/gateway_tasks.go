@@ -56,7 +56,7 @@ func (g *gatewayTasks) startTasks(ctx context.Context, vault *client.Client, log
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	limiter := embedded.ExtendClient(vault).GetLimiter()
-	stopWorker := delegation.StartYieldingWorker(embedded.GetCoordinator(vault), limiter.IsIdle)
+	stopWorker := delegation.StartYieldingWorker(embedded.GetCoordinator(vault), limiter)
 	g.renewal.IsOverloaded = vault.IsOverloaded
 	tasks.Go(func() { cobra.CheckErr(g.runTasks(ctx, embedded.GetCoordinator(vault), logger)) })
 	return func() {

@@ -16,11 +16,11 @@ var recordedDelayMilliseconds = []int{
 const idleTestConcurrency = 256
 
 // measureMeanSlotCount saturates a throttle. Each item above capacity adds 1 ms to a random recorded delay.
-func measureMeanSlotCount(isProcessIdle bool, capacity int) int {
+func measureMeanSlotCount(ignoresJitter bool, capacity int) int {
 	const roundCount = 5000
 	throttle := NewThrottle(Limits{
 		Concurrency: idleTestConcurrency, MaxQueueingDelay: DefaultMaxQueueingDelay,
-		IsProcessIdle: func() bool { return isProcessIdle },
+		IgnoresJitter: ignoresJitter,
 	})
 	throttle.slotCount = throttle.getMinSlotCount()
 	random, slotSum := rand.New(rand.NewPCG(1, 1)), 0

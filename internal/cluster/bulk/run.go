@@ -151,7 +151,7 @@ func (r *run[Item]) commitPage(ctx context.Context, part int, page *pendingPage[
 func (r *run[Item]) startItems(ctx context.Context, page *pendingPage[Item]) {
 	r.updateProgress(func() { r.progress.ListedCount += len(page.Items) })
 	for items := page.Items; len(items) > 0; {
-		count, err := r.Throttle.acquireSlots(ctx, len(items), func(index int) int { return r.getCost(&items[index]) })
+		count, err := r.Throttle.AcquireSlots(ctx, len(items), func(index int) int { return r.getCost(&items[index]) })
 		if err != nil {
 			r.updateProgress(func() { page.hasFailure = true })
 			page.items.Add(-len(items))

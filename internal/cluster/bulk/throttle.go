@@ -16,11 +16,12 @@ import (
 // DefaultMaxQueueingDelay is the default of [Limits.MaxQueueingDelay].
 const DefaultMaxQueueingDelay = 2 * time.Millisecond
 
+// MaxBatchSize bounds the items that start together, and so the time for which they occupy a node.
+const MaxBatchSize = 32
+
 const (
 	// burstSeconds lets a high rate make up for timers that fire late.
 	burstSeconds = 0.02
-	// maxBatchSize bounds the items that start together, and so the time for which they occupy a node.
-	maxBatchSize = 32
 	// The slot count stays above 1/minSlotDivisor of [Limits.Concurrency], so a job ends under any load.
 	minSlotDivisor = 64
 	// The delay that remains at the least slot count has other causes, such as jitter. A job tolerates
@@ -48,9 +49,9 @@ type Limits struct {
 	// MaxQueueingDelay is the delay that the job may add to the calls of any group. Above it, the job lowers its
 	// concurrency, and so takes only the capacity that clients leave. With 0 it never yields.
 	MaxQueueingDelay time.Duration
-	// IsProcessIdle, if not nil, reports that this process serves no client. The job then yields only to a standing
-	// queue. Otherwise it also yields to single delayed measurements, which are the clients' tail latency.
-	IsProcessIdle func() bool
+	// IgnoresJitter has the job yield only to a standing queue. Otherwise it also yields to single delayed
+	// measurements, which are the clients' tail latency.
+	IgnoresJitter bool
 }
 
 // Validate returns an error if a field is out of range.
@@ -114,19 +115,20 @@ func (t *Throttle) WaitForBudget(ctx context.Context, cost int) error {
 
 // AcquireSlot waits until an item of cost may start. After a nil result, the caller must call ReleaseSlot.
 func (t *Throttle) AcquireSlot(ctx context.Context, cost int) error {
-	_, err := t.acquireSlots(ctx, 1, func(int) int { return cost })
+	_, err := t.AcquireSlots(ctx, 1, func(int) int { return cost })
 	return err
 }
 
-// acquireSlots waits until a batch of the next itemCount items may start, and returns its size. Items that start
-// together share the packets of their calls, and a packet costs far more CPU time than a message in it.
-func (t *Throttle) acquireSlots(ctx context.Context, itemCount int, getCost func(index int) int) (int, error) {
+// AcquireSlots waits until a batch of the next itemCount items may start, and returns its size. Items that start
+// together share the packets of their calls, and a packet costs far more CPU time than a message in it. Each item
+// must end with a call of ReleaseSlot.
+func (t *Throttle) AcquireSlots(ctx context.Context, itemCount int, getCost func(index int) int) (int, error) {
 	if !timing.System.WaitForSignal(ctx, t.queueHead, timing.NoTimeout) {
 		return 0, ctx.Err()
 	}
 	defer timing.System.SendSignal(t.queueHead)
 	count, cost := 1, getCost(0)
-	for ; count < min(itemCount, maxBatchSize) && cost+getCost(count) <= t.limiter.Burst(); count++ {
+	for ; count < min(itemCount, MaxBatchSize) && cost+getCost(count) <= t.limiter.Burst(); count++ {
 		cost += getCost(count)
 	}
 	acquiredCount := t.tryAcquireSlots(count)
@@ -180,11 +182,10 @@ func (t *Throttle) isBusy() bool {
 
 // applyQueueingDelay adjusts the slot count to one measurement.
 func (t *Throttle) applyQueueingDelay(delay time.Duration) {
-	isProcessIdle := t.limits.IsProcessIdle != nil && t.limits.IsProcessIdle()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	copy(t.recentDelays[1:], t.recentDelays[:])
-	if t.recentDelays[0] = delay; isProcessIdle {
+	if t.recentDelays[0] = delay; t.limits.IgnoresJitter {
 		delay = slices.Min(t.recentDelays[:])
 	}
 	maxAmbientDelay := maxAmbientFactor * t.limits.MaxQueueingDelay / ambientFactor
@@ -193,7 +194,7 @@ func (t *Throttle) applyQueueingDelay(delay time.Duration) {
 	}
 	switch {
 	case delay > t.limits.MaxQueueingDelay+ambientFactor*t.ambientDelay:
-		t.slotCount, t.hasDecreased = min(t.slotCount, float64(t.runningCount+maxBatchSize))*decreaseFactor, true
+		t.slotCount, t.hasDecreased = min(t.slotCount, float64(t.runningCount+MaxBatchSize))*decreaseFactor, true
 	case t.wasFull && t.hasDecreased:
 		t.slotCount *= increaseFactor
 	case t.wasFull:

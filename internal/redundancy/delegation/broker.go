@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -139,14 +140,14 @@ func (b *Broker) queueTask(task *pendingTask, assignment *pathAssignment) {
 // assignWorker prefers a worker that may decide. A fence changes no value, so one that may only write or
 // only delete can run it. previous may be nil, and the worker of the result is nil if none is eligible.
 func (b *Broker) assignWorker(request *register.SubmitRequest, previous *pathAssignment) *pathAssignment {
-	selected := b.selectWorker(request.Path, Decider.MayDecide)
+	selected := b.selectWorker(request, Decider.MayDecide)
 	switch isOwnFence := len(request.Certificate) == 0 && request.Command.Kind == register.CommandFence; {
 	case selected != nil || !isOwnFence:
 		return &pathAssignment{worker: selected}
 	case previous != nil && !previous.worker.isGone:
 		return previous
 	default:
-		return &pathAssignment{worker: b.selectWorker(request.Path, Decider.MayPropose), isRestricted: true}
+		return &pathAssignment{worker: b.selectWorker(request, Decider.MayPropose), isRestricted: true}
 	}
 }
 
@@ -162,15 +163,15 @@ func (w *worker) getRank() time.Duration {
 	}
 }
 
-// selectWorker returns a worker of the lowest rank that has a right to path, or nil.
-func (b *Broker) selectWorker(path string, hasRight func(Decider, string) bool) *worker {
+// selectWorker returns a worker of the lowest rank that has a right to the path of request, or nil.
+func (b *Broker) selectWorker(request *register.SubmitRequest, hasRight func(Decider, string) bool) *worker {
 	var nearest []*worker
 	for _, w := range b.workers {
 		order := -1
 		if len(nearest) > 0 {
 			order = cmp.Compare(w.getRank(), nearest[0].getRank())
 		}
-		if order > 0 || !hasRight(w.decider, path) {
+		if order > 0 || !hasRight(w.decider, request.Path) {
 			continue
 		}
 		if order < 0 {
@@ -181,15 +182,19 @@ func (b *Broker) selectWorker(path string, hasRight func(Decider, string) bool) 
 	if len(nearest) == 0 {
 		return nil
 	}
+	affinityKey := request.Path
+	if isReturn(request) {
+		affinityKey = fmt.Sprint(getVoterGroups(&request.Command)) // One worker then has a whole batch.
+	}
 	return slices.MaxFunc(nearest, func(first, second *worker) int {
-		return cmp.Compare(getAffinity(first.id, path), getAffinity(second.id, path))
+		return cmp.Compare(getAffinity(first.id, affinityKey), getAffinity(second.id, affinityKey))
 	})
 }
 
-// getAffinity is a rendezvous hash. Clients that disagree on the relay of path then still reach
+// getAffinity is a rendezvous hash. Clients that disagree on the relay of a path then still reach
 // one delegate, if those relays have the same nearest workers.
-func getAffinity(id WorkerID, path string) uint64 {
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(path), uint64(id)))
+func getAffinity(id WorkerID, key string) uint64 {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(key), uint64(id)))
 	return binary.BigEndian.Uint64(digest[:])
 }
 

@@ -118,8 +118,8 @@ func TestRelaysWithTheSameWorkersSelectTheSameOne(t *testing.T) {
 	}
 	selected := map[WorkerID]bool{}
 	for path := range 32 {
-		id := first.selectWorker(strconv.Itoa(path), Decider.MayDecide).id
-		require.Equal(t, id, second.selectWorker(strconv.Itoa(path), Decider.MayDecide).id)
+		id := first.selectWorker(&register.SubmitRequest{Path: strconv.Itoa(path)}, Decider.MayDecide).id
+		require.Equal(t, id, second.selectWorker(&register.SubmitRequest{Path: strconv.Itoa(path)}, Decider.MayDecide).id)
 		selected[id] = true
 	}
 	require.Len(t, selected, workerCount)

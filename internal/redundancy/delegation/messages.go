@@ -50,6 +50,11 @@ type Task struct {
 
 func (t *Task) isMaintenance() bool { return len(t.Request.Certificate) == 0 }
 
+// isReturn reports whether request is a node's own, and ends a handoff.
+func isReturn(request *register.SubmitRequest) bool {
+	return len(request.Certificate) == 0 && request.Command.Kind == register.CommandEndHandoff
+}
+
 // Code implements [codec.Message].
 func (t *Task) Code(c *codec.Codec) {
 	codec.Uint(c, &t.Ticket)

@@ -10,7 +10,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
-	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/repair"
@@ -24,8 +23,6 @@ const (
 	// These bound the tasks of one node that are in progress. A lying node gets no more.
 	maxRelayedCount     = 1024
 	maxMaintenanceCount = 128
-	// maxReturnCount bounds the handoffs that a yielding worker ends at once. Under any load it keeps a few of them.
-	maxReturnCount = 256
 )
 
 // poller connects a [Worker] to the nodes.
@@ -35,41 +32,43 @@ type poller struct {
 	pool    transport.Caller
 	runtime timing.Runtime
 	tasks   *timing.TaskGroup
-	// returns, if set, admits the ballots that end handoffs.
-	returns *bulk.Throttle
+	returns *returnQueue
 }
 
 // StartWorker serves the nodes of the cluster until stop is called, which waits for the tasks in
 // progress. Nodes use the worker for the paths that its certificate may write and delete. Without
 // such a worker, they use it for the fences of the paths to which it has one of these rights.
-func StartWorker(opened *coordinator.Coordinator) (stop func()) { return startWorker(opened, nil) }
+func StartWorker(opened *coordinator.Coordinator) (stop func()) {
+	return startWorker(opened, unlimitedAdmission{})
+}
 
-// StartYieldingWorker is [StartWorker], but ends handoffs only as fast as the cluster's calls do not queue.
-// isProcessIdle is [bulk.Limits.IsProcessIdle], and may be nil.
-func StartYieldingWorker(opened *coordinator.Coordinator, isProcessIdle func() bool) (stop func()) {
-	limits := bulk.Limits{
-		Concurrency: maxReturnCount, MaxQueueingDelay: bulk.DefaultMaxQueueingDelay, IsProcessIdle: isProcessIdle,
-	}
-	returns, stopThrottle := bulk.StartThrottle(opened, limits)
-	stopWorker := startWorker(opened, returns)
+// StartYieldingWorker is [StartWorker], but ends handoffs only with the capacity that clients leave.
+func StartYieldingWorker(opened *coordinator.Coordinator, load ClientLoad) (stop func()) {
+	throttle, stopThrottle := bulk.StartThrottle(opened, newReturnLimits())
+	stopWorker := startWorker(opened, &yieldingAdmission{Throttle: throttle, load: load})
 	return func() {
 		stopWorker()
 		stopThrottle()
 	}
 }
 
-func startWorker(opened *coordinator.Coordinator, returns *bulk.Throttle) (stop func()) {
+func startWorker(opened *coordinator.Coordinator, admission returnAdmission) (stop func()) {
 	runtime := opened.GetRuntime()
 	p := &poller{id: WorkerID(runtime.Uint64()), pool: opened.GetCaller(), runtime: runtime, tasks: timing.NewTaskGroup(runtime)}
-	p.returns, p.Worker = returns, Worker{
+	p.Worker = Worker{
 		Map: opened.GetMap(), Authenticator: opened.GetAuthenticator(), Decide: opened.DecideCommand, Submit: opened.SubmitCommand,
-		GetWallTime: opened.GetWallTime, ReportAbandonedBirth: opened.ReportAbandonedBirth,
-		CheckReturn: func(ctx context.Context, key placement.KeyID, value *register.Value, stripe uint8) bool {
-			return repair.CheckReturn(ctx, p.callNode, p.runtime.RunAll, key, value, stripe)
+		GetWallTime: opened.GetWallTime, ReportAbandonedBirth: opened.ReportAbandonedBirth, RunAll: runtime.RunAll,
+		CheckReturns: func(ctx context.Context, handoffs []repair.Handoff) []bool {
+			return repair.CheckReturns(ctx, p.callNode, p.runtime.RunAll, handoffs)
 		},
 		Notify:      opened.NotifyNode,
 		IsReachable: func(node placement.NodeID) bool { return p.pool.GetPeerState(node).IsReachable },
 	}
+	returnWorker := p.Worker
+	returnWorker.Notify = func(node placement.NodeID, notice protocol.Request) {
+		p.pool.NotifyWithin(returnNoticeDelay, node, uint8(notice.GetType()), codec.Encode(notice))
+	}
+	p.returns = &returnQueue{worker: &returnWorker, admission: admission, runtime: runtime, tasks: p.tasks}
 	ctx, cancel := p.runtime.WithCancel(context.Background())
 	p.tasks.StartTask(func() { p.followMap(ctx) })
 	return func() {
@@ -109,9 +108,9 @@ func (p *poller) pollNode(ctx context.Context, node placement.NodeID) {
 		}
 		for index := range tasks {
 			if tasks[index].isMaintenance() {
-				p.startTask(node, &tasks[index], maintenanceSlots)
+				p.startTask(ctx, node, &tasks[index], maintenanceSlots)
 			} else {
-				p.startTask(node, &tasks[index], relayedSlots)
+				p.startTask(ctx, node, &tasks[index], relayedSlots)
 			}
 		}
 	}
@@ -141,31 +140,20 @@ func (p *poller) fetchTasks(ctx context.Context, node placement.NodeID) ([]Task,
 	return reply.Tasks, nil
 }
 
-// startTask refuses task if no element of slots is free.
-func (p *poller) startTask(node placement.NodeID, task *Task, slots timing.Signal) {
-	if !slots.TryReceive() {
+// startTask refuses task if no element of slots is free. A task that has started outlives ctx.
+func (p *poller) startTask(ctx context.Context, node placement.NodeID, task *Task, slots timing.Signal) {
+	releaseSlot := func() { p.runtime.SendSignal(slots) }
+	switch {
+	case !slots.TryReceive():
 		p.Notify(node, &ResultNotice{Ticket: task.Ticket})
-		return
+	case isReturn(&task.Request):
+		p.returns.addTask(ctx, returnTask{Task: task, node: node, onDone: releaseSlot})
+	default:
+		p.tasks.StartTask(func() {
+			defer releaseSlot()
+			ctx, cancel := p.runtime.WithTimeout(context.Background(), maintenanceTimeout)
+			defer cancel()
+			p.RunTask(ctx, node, task)
+		})
 	}
-	p.tasks.StartTask(func() {
-		defer p.runtime.SendSignal(slots)
-		ctx, cancel := p.runtime.WithTimeout(context.Background(), maintenanceTimeout)
-		defer cancel()
-		if p.returns != nil && task.isMaintenance() && task.Request.Command.Kind == register.CommandEndHandoff {
-			if !p.acquireReturnSlot(ctx) {
-				p.Notify(node, &ResultNotice{Ticket: task.Ticket})
-				return
-			}
-			defer p.returns.ReleaseSlot()
-		}
-		p.RunTask(ctx, node, task)
-	})
-}
-
-// acquireReturnSlot leaves half of maintenanceTimeout to the ballot. Behind a long queue, each would otherwise
-// start just before its timeout.
-func (p *poller) acquireReturnSlot(ctx context.Context) (isAcquired bool) {
-	ctx, cancel := p.runtime.WithTimeout(ctx, maintenanceTimeout/2)
-	defer cancel()
-	return p.returns.AcquireSlot(ctx, 1) == nil
 }

@@ -1,7 +1,6 @@
 package delegation
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +17,7 @@ func TestNodeCannotRemoveASiteFromTheHistoryOfAWrite(t *testing.T) {
 	actual[0].IsHandedOff, actual[0].HandoffGroup = true, handoffGroup
 	forged := actual
 	actual[0].OtherSites = actual[0].OtherSites.Add(w.Map.GetSite(handoffGroup))
-	w.CheckReturn = func(context.Context, placement.KeyID, *register.Value, uint8) bool { return true }
+	w.CheckReturns = newConstantCheck(true)
 	w.IsReachable = func(node placement.NodeID) bool { return node.Member != placement.GetPositions(key, node.Group)[0] }
 	changeCount := 0
 	for _, kind := range []register.CommandKind{register.CommandMove, register.CommandEndHandoff, register.CommandRefresh, register.CommandPut} {

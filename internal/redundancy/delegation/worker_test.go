@@ -3,14 +3,17 @@ package delegation
 import (
 	"context"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/redundancy/repair"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/security/signing"
 )
@@ -49,10 +52,17 @@ func newTestWorker(t *testing.T) *testWorker {
 			w.Decide(path, command, floor)
 			return register.WriterResult{}
 		},
-		CheckReturn: func(context.Context, placement.KeyID, *register.Value, uint8) bool { return false },
-		IsReachable: func(placement.NodeID) bool { return true },
+		CheckReturns: newConstantCheck(false),
+		IsReachable:  func(placement.NodeID) bool { return true },
+		RunAll:       timing.System.RunAll,
 	}
 	return w
+}
+
+func newConstantCheck(mayEnd bool) func(context.Context, []repair.Handoff) []bool {
+	return func(_ context.Context, handoffs []repair.Handoff) []bool {
+		return slices.Repeat([]bool{mayEnd}, len(handoffs))
+	}
 }
 
 // issueSigner returns the authenticator of a node if grants is empty.
@@ -139,7 +149,7 @@ func TestWorkerRunsOnlyHarmlessMaintenance(t *testing.T) {
 	)
 	require.Equal(t, testTime, runCommand(value.NewExpiry(math.MaxInt64))[0].IssuedAt)
 
-	w.CheckReturn = func(context.Context, placement.KeyID, *register.Value, uint8) bool { return true }
+	w.CheckReturns = newConstantCheck(true)
 	require.Len(t, runCommand(value.NewHandoffEnd(0)), 1)
 	require.Empty(t, runCommand(value.NewHandoffEnd(1)), "end of a stripe that is not handed off")
 

@@ -115,11 +115,12 @@ type describeBatch struct {
 }
 
 type describeQuery struct {
-	names   []sharing.WriteName
-	results []*ItemDescription
+	names      []sharing.WriteName
+	results    []*ItemDescription
+	isAnswered bool
 }
 
-// addName has [Agent.runDescribeBatch] store in result what node holds of name.
+// addName has [describeBatch.sendQueries] store in result what node holds of name.
 func (b *describeBatch) addName(node placement.NodeID, name sharing.WriteName, result *ItemDescription) {
 	if b.queries == nil {
 		b.queries = map[placement.NodeID]*describeQuery{}
@@ -131,22 +132,44 @@ func (b *describeBatch) addName(node placement.NodeID, name sharing.WriteName, r
 	query.names, query.results = append(query.names, name), append(query.results, result)
 }
 
+// addGroup adds name for each member of group.
+func (b *describeBatch) addGroup(group placement.GroupID, name sharing.WriteName, results *stripeCopy) {
+	for position, member := range placement.GetPositions(name.Key, group) {
+		b.addName(placement.NodeID{Group: group, Member: member}, name, &results[position])
+	}
+}
+
+// sendQueries leaves the results of a node unchanged if describeItems returns nil for it.
+func (b *describeBatch) sendQueries(
+	runAll func(count int, task func(index int)), describeItems func(placement.NodeID, []sharing.WriteName) []ItemDescription,
+) {
+	runAll(len(b.nodes), func(index int) {
+		query := b.queries[b.nodes[index]]
+		items := describeItems(b.nodes[index], query.names)
+		for itemIndex, item := range items {
+			*query.results[itemIndex] = item
+		}
+		query.isAnswered = items != nil
+	})
+}
+
+func (b *describeBatch) hasAnswered(node placement.NodeID) bool {
+	return b.queries[node] != nil && b.queries[node].isAnswered
+}
+
 // runDescribeBatch leaves the results of a node that does not answer unchanged.
 func (a *Agent) runDescribeBatch(ctx context.Context, batch *describeBatch) {
 	ctx, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	a.RunAll(len(batch.nodes), func(index int) {
-		node := batch.nodes[index]
-		query := batch.queries[node]
-		var items []ItemDescription
+	batch.sendQueries(a.RunAll, func(node placement.NodeID, names []sharing.WriteName) []ItemDescription {
 		if node != a.Self {
-			items = callDescribe(ctx, a.Call, node, query.names)
-		} else if reply, err := a.HandleDescribe(ctx, &DescribeRequest{Names: query.names}); err == nil {
-			items = reply.Items
+			return callDescribe(ctx, a.Call, node, names)
 		}
-		for itemIndex, item := range items {
-			*query.results[itemIndex] = item
+		reply, err := a.HandleDescribe(ctx, &DescribeRequest{Names: names})
+		if err != nil {
+			return nil
 		}
+		return reply.Items
 	})
 }
 
@@ -194,50 +217,61 @@ func (c *stripeCopy) findFingerprint() (fingerprint [sha256.Size]byte, isFound b
 	return fingerprint, false
 }
 
-// CheckReturn reports whether the handoff of a stripe of value may end, by the answers of both
-// groups: the primary group has all 7 items of the handoff group, or 6 and a member that may receive the
-// other, or can restore a stripe that the handoff group cannot. 6 items are decodable without that of a
-// lying member. The proposer of a [register.CommandEndHandoff] must not take a node's word for that.
-func CheckReturn(ctx context.Context, call CallFunc, runAll func(count int, task func(index int)),
-	key placement.KeyID, value *register.Value, stripe uint8,
-) bool {
-	location := &value.Locations[stripe]
-	groups, names := [...]placement.GroupID{
-		location.GetHolder(),
-		location.PrimaryGroup,
-	}, []sharing.WriteName{
-		{Key: key, WriteID: value.WriteID},
+// Handoff names a stripe of a write that is handed off.
+type Handoff struct {
+	Key    placement.KeyID
+	Value  *register.Value
+	Stripe uint8
+}
+
+// handoffCopies holds what the handoff group, the source, and the primary group have reported of one stripe.
+type handoffCopies struct{ source, target stripeCopy }
+
+// CheckReturns reports whether each of handoffs may end. It sends one request to each member of their groups, so
+// handoffs may have up to 1,024 elements. The proposer of a [register.CommandEndHandoff] must not take a node's word.
+func CheckReturns(ctx context.Context, call CallFunc, runAll func(count int, task func(index int)), handoffs []Handoff) (mayEnd []bool) {
+	var batch describeBatch
+	copies := make([]handoffCopies, len(handoffs))
+	for index, handoff := range handoffs {
+		location, name := &handoff.Value.Locations[handoff.Stripe], sharing.WriteName{Key: handoff.Key, WriteID: handoff.Value.WriteID}
+		batch.addGroup(location.GetHolder(), name, &copies[index].source)
+		batch.addGroup(location.PrimaryGroup, name, &copies[index].target)
 	}
-	var copies [len(groups)]stripeCopy
-	var hasAnswered [len(groups)][placement.GroupSize]bool
-	runAll(len(groups)*placement.GroupSize, func(index int) {
-		side, position := index/placement.GroupSize, index%placement.GroupSize
-		node := placement.NodeID{Group: groups[side], Member: placement.GetPositions(key, groups[side])[position]}
-		if items := callDescribe(ctx, call, node, names); items != nil {
-			copies[side][position], hasAnswered[side][position] = items[0], true
-		}
+	batch.sendQueries(runAll, func(node placement.NodeID, names []sharing.WriteName) []ItemDescription {
+		return callDescribe(ctx, call, node, names)
 	})
-	source, target, sourceAnswerCount := &copies[0], &copies[1], 0
-	for _, isAnswered := range hasAnswered[0] {
-		if isAnswered {
+	mayEnd = make([]bool, len(handoffs))
+	for index := range handoffs {
+		mayEnd[index] = copies[index].permitsEnd(&handoffs[index], batch.hasAnswered)
+	}
+	return mayEnd
+}
+
+// permitsEnd reports whether the primary group has all 7 items of the handoff group, or 6 and a member that may
+// receive the other, or can restore a stripe that the handoff group cannot. 6 items are decodable without that of a
+// lying member.
+func (c *handoffCopies) permitsEnd(handoff *Handoff, hasAnswered func(placement.NodeID) bool) bool {
+	key, stripe, location := handoff.Key, int(handoff.Stripe), &handoff.Value.Locations[handoff.Stripe]
+	sourceAnswerCount := 0
+	for member := range placement.AllMembers.All() {
+		if hasAnswered(placement.NodeID{Group: location.GetHolder(), Member: member}) {
 			sourceAnswerCount++
 		}
 	}
-	fingerprint, isFound := source.findFingerprint()
+	fingerprint, isFound := c.source.findFingerprint()
 	if !isFound {
-		fingerprint, isFound = target.findFingerprint()
+		fingerprint, isFound = c.target.findFingerprint()
 	}
-	copied := target.getSlots(fingerprint, noPosition)
-	isSourceLost := !sharing.IsDecodable(int(stripe), source.getSlots(fingerprint, noPosition))
+	copied := c.target.getSlots(fingerprint, noPosition)
+	isSourceLost := !sharing.IsDecodable(stripe, c.source.getSlots(fingerprint, noPosition))
 	missing, positions := sharing.AllSlots&^copied, placement.GetPositions(key, location.PrimaryGroup)
 	isRepairable := missing.Count() <= 1
 	for slot := range missing.All() {
 		_, hasReceiver := location.PrimarySpares.FindReceiver(key, location.PrimaryGroup, slot, func(node placement.NodeID) bool {
-			position := positions.FindPosition(node.Member)
-			return hasAnswered[1][position] && !target[position].IsPresent
+			return hasAnswered(node) && !c.target[positions.FindPosition(node.Member)].IsPresent
 		})
 		isRepairable = isRepairable && hasReceiver
 	}
 	return isFound && sourceAnswerCount >= placement.MinActiveMemberCount &&
-		(isRepairable || isSourceLost && sharing.IsDecodable(int(stripe), copied))
+		(isRepairable || isSourceLost && sharing.IsDecodable(stripe, copied))
 }

@@ -63,7 +63,7 @@ func TestCheckReturn(t *testing.T) {
 				task(index)
 			}
 		}
-		require.Equal(t, test.expected, CheckReturn(t.Context(), call, runAll, placement.KeyID{}, value, 0), name)
+		require.Equal(t, test.expected, CheckReturns(t.Context(), call, runAll, []Handoff{{Value: value}})[0], name)
 	}
 }
 

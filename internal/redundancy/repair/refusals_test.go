@@ -133,7 +133,7 @@ func TestReturnUsesASpareForADeadHomeThatTheOwnerHasNeverCalled(t *testing.T) {
 		owner.IsReachable = func(placement.NodeID) bool { return true }
 		submitCommand := owner.Submit
 		owner.Submit = func(ctx context.Context, path string, command register.Command) bool {
-			// CheckReturn finds no receiver for the missing item.
+			// CheckReturns finds no receiver for the missing item.
 			isRefused := command.Kind == register.CommandEndHandoff && g.receivers.Count() < placement.SlotsPerStripe
 			return !isRefused && submitCommand(ctx, path, command)
 		}

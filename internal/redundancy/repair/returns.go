@@ -15,7 +15,7 @@ import (
 const (
 	minReturnBatchSize = 4
 	maxReturnBatchSize = 64
-	maxReturnStepTime  = 1500 * time.Millisecond
+	maxReturnStepTime  = 2500 * time.Millisecond
 	// maxExaminedCount bounds the stripes that one step postpones. During an outage the job then reads that many
 	// records in each idleInterval, however long the queue grows.
 	maxExaminedCount = 1024
@@ -24,10 +24,11 @@ const (
 // getNextReturnBatchSize returns the size of the step after one that returned returnedCount stripes in duration.
 // Failures keep it small, because each costs an empty ballot.
 func getNextReturnBatchSize(returnedCount int, duration time.Duration) int {
-	if duration > maxReturnStepTime {
-		return max(returnedCount/2, 1)
+	size := min(max(2*returnedCount, minReturnBatchSize), maxReturnBatchSize)
+	if duration > maxReturnStepTime/2 {
+		size = min(size, max(int(time.Duration(returnedCount)*maxReturnStepTime/duration), 1))
 	}
-	return min(max(2*returnedCount, minReturnBatchSize), maxReturnBatchSize)
+	return size
 }
 
 func (s *Scheduler) isReturnDue(state *groupState) bool {
@@ -98,6 +99,7 @@ func (s *Scheduler) takeReturnableStripes(
 	ctx context.Context, view *View, groups map[placement.GroupID]groupReachability, limit int,
 ) (ids, unreachable []stripeID) {
 	now := s.runtime.GetTime()
+	s.returns.groupByVoters(now, s.agent.Map.Get())
 	for takenCount := 0; view != nil && len(ids)+len(unreachable) < limit && takenCount < maxExaminedCount; {
 		taken := s.returns.takeKeys(now, limit-len(ids)-len(unreachable))
 		if takenCount += len(taken); len(taken) == 0 {

@@ -68,16 +68,14 @@ func verifyFalseRelease(t *testing.T) {
 
 func (c *cluster) checkReturn(path string, value *register.Value, stripe int) bool {
 	pool := c.getCoordinator().GetPool()
-	return repair.CheckReturn(
+	return repair.CheckReturns(
 		c.t.Context(),
 		func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 			return rpc.CallNode(ctx, pool, node, transport.PriorityClient, request, reply)
 		},
 		rpc.RunAll,
-		c.clusterMap.HashPath(path),
-		value,
-		uint8(stripe),
-	)
+		[]repair.Handoff{{Key: c.clusterMap.HashPath(path), Value: value, Stripe: uint8(stripe)}},
+	)[0]
 }
 
 // A proposer has ended handoffs without a copy. One member of the primary group, a home of some
