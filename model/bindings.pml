@@ -14,8 +14,15 @@
  *   1. The spare obtains at most one slot.
  *   2. If every restart kept the disk and found the lease closed, no member is lost.
  *
+ * A spare may use its grants at any time, and its other claims may arrive at any later
+ * one, so both hold for a spare that does not wait for a slow member. HONEST_SPARE
+ * checks the rule by which it stops waiting (grants.go), with the sizes of production.
+ * One of the other members lies by its answer or its tags, and any may be slow or absent:
+ *   3. If 6 honest members can grant a claim, the helpers accept the grants that the spare passes on.
+ *
  * configuration: -DMAX_RESTART_COUNT=1
  * configuration: -DSITE_ROLLBACK
+ * configuration: -DHONEST_SPARE
  * seeded-bug: SMALL_GRANT_QUORUM helpers accept one grant too few
  * seeded-bug: TRUST_INCARNATION a binding with a higher incarnation replaces the stored one
  * seeded-bug: TRUST_DISK a member grants after a restart without a comparison of its lease
@@ -24,7 +31,54 @@
  * seeded-bug: SMALL_DONOR_QUORUM a lost member merges one donor too few
  * seeded-bug: KEEP_SPARES -DSITE_ROLLBACK members that find too few donors do not exhaust the spare
  * seeded-bug: NEVER_CLOSE an idle member does not record the end of its lease
+ * seeded-bug: STOP_AT_QUORUM -DHONEST_SPARE the spare stops waiting at the 6 grants that helpers require
+ * seeded-bug: COUNT_ANSWERS -DHONEST_SPARE it counts a refusal as a grant
+ * seeded-bug: SKIP_BACKLOGGED -DHONEST_SPARE it never asks a member with a backlog of claims
  */
+
+#ifdef HONEST_SPARE
+
+#define OTHER_COUNT 9
+#define REQUIRED_GRANT_COUNT 6
+#ifdef STOP_AT_QUORUM
+#define SUFFICIENT_GRANT_COUNT REQUIRED_GRANT_COUNT
+#else
+#define SUFFICIENT_GRANT_COUNT (REQUIRED_GRANT_COUNT + 1)
+#endif
+
+/* The honest members are symmetric, so they are counted. Those that refuse stand for the absent ones too. */
+active proctype spare() {
+	byte granting_count, pending_grant_count, pending_refusal_count, backlogged_grant_count;
+	byte grant_count, authentic_count;
+	bool is_liar_pending = true;
+	select(granting_count : 0 .. OTHER_COUNT - 1);
+	select(backlogged_grant_count : 0 .. granting_count);
+	pending_grant_count = granting_count - backlogged_grant_count;
+	pending_refusal_count = OTHER_COUNT - 1 - granting_count;
+	do
+	:: grant_count >= SUFFICIENT_GRANT_COUNT -> break
+	:: else ->
+		if
+		:: pending_grant_count > 0 -> pending_grant_count--; grant_count++; authentic_count++
+		:: pending_refusal_count > 0 -> pending_refusal_count--;
+#ifdef COUNT_ANSWERS
+			grant_count++
+#endif
+		/* A refusal or a timeout; a grant with false tags; a true grant. */
+		:: is_liar_pending -> is_liar_pending = false
+		:: is_liar_pending -> is_liar_pending = false; grant_count++
+		:: is_liar_pending -> is_liar_pending = false; grant_count++; authentic_count++
+#ifndef SKIP_BACKLOGGED
+		:: pending_grant_count + pending_refusal_count == 0 && !is_liar_pending && backlogged_grant_count > 0 ->
+			pending_grant_count = backlogged_grant_count; backlogged_grant_count = 0
+#endif
+		:: else -> break
+		fi
+	od;
+	assert(granting_count < REQUIRED_GRANT_COUNT || authentic_count >= REQUIRED_GRANT_COUNT)
+}
+
+#else
 
 #define MEMBER_COUNT 3
 #ifndef MAX_RESTART_COUNT
@@ -144,3 +198,5 @@ end:	do
 		}
 	od
 }
+
+#endif

@@ -52,6 +52,9 @@ type Options struct {
 	Sync func(ctx context.Context) error
 	// RunAll calls task for each index below count, possibly concurrently, and waits.
 	RunAll func(count int, task func(index int))
+	// StartDetachedTask, if set, runs task concurrently, with a context that ends with the node. A step can then end
+	// before the calls that it does not need.
+	StartDetachedTask func(task func(context.Context))
 	// Runtime defaults to [timing.System].
 	Runtime timing.Runtime
 	// Gate runs all work at background priority. It may be nil.
@@ -87,11 +90,13 @@ type Agent struct {
 	// digestMismatchCount counts the sums that failed the writer's digest.
 	digestMismatchCount atomic.Uint64
 	// intake is nil without a scheduler.
-	intake   *intakePacer
-	lease    leaseState
-	recovery bindingRecovery
-	refusals refusalTracker
-	members  memberTable
+	intake        *intakePacer
+	lease         leaseState
+	recovery      bindingRecovery
+	refusals      refusalTracker
+	members       memberTable
+	lateness      latenessTracker
+	pendingClaims pendingClaimCounts
 	// smallRebuildSlots is RebuildSlots for the other batches.
 	smallRebuildSlots timing.Signal
 	// mismatches is of the keys that this member owns.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
@@ -202,22 +201,14 @@ func (s session) claimSlots(ctx context.Context, orders []Order, isRequested []b
 	if len(orderIndexes) == 0 {
 		return results
 	}
-	getRequest := func(placement.MemberIndex) []claimRequest { return []claimRequest{request} }
-	ctx, cancel := s.Runtime.WithTimeout(ctx, claimTimeout)
-	defer cancel()
-	replies, answered := callMembers[claimReply](ctx, s, protocol.TypeClaim, s.view.Members, getRequest)
-	for attester := range answered.All() {
-		reply := &replies[attester][0]
+	received := s.collectGrants(ctx, request)
+	for attester := range received.answered.All() {
 		for helper := range results.tags {
-			results.tags[helper][attester] = reply.tags[helper]
-		}
-		for claimIndex, index := range orderIndexes[:min(len(orderIndexes), len(reply.isGranted))] {
-			if reply.isGranted[claimIndex] {
-				orders[index].grants = orders[index].grants.Add(attester)
-			}
+			results.tags[helper][attester] = received.replies[attester].tags[helper]
 		}
 	}
-	for _, index := range orderIndexes {
+	for claimIndex, index := range orderIndexes {
+		orders[index].grants = received.getGrants(claimIndex)
 		isRequested[index] = orders[index].grants.Count() >= replica.GrantQuorum
 	}
 	return results

@@ -3,6 +3,8 @@ package repair
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -56,35 +58,53 @@ func (s session) openMessage(envelope *Envelope, associatedData []byte, message 
 func callMembers[Reply any, ReplyPointer element[Reply], Request any, RequestPointer element[Request]](
 	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
 ) (replies [placement.GroupSize][]Reply, answered placement.MemberSet) {
-	var targets []placement.MemberIndex
+	var mutex sync.Mutex
+	sendBatches[Reply, ReplyPointer, Request, RequestPointer](ctx, s, messageType, members, getBatch,
+		func(member placement.MemberIndex, reply []Reply, isAnswered bool) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isAnswered {
+				replies[member], answered = reply, answered.Add(member)
+			}
+		})
+	return replies, answered
+}
+
+// sendBatches sends each reachable one of members its batch, and returns after the last call. onReply receives the end
+// of each call, possibly concurrently. isAnswered is false without a valid reply within the session's epoch.
+func sendBatches[Reply any, ReplyPointer element[Reply], Request any, RequestPointer element[Request]](
+	ctx context.Context, s session, messageType protocol.Type, members placement.MemberSet, getBatch func(placement.MemberIndex) []Request,
+	onReply func(member placement.MemberIndex, reply []Reply, isAnswered bool),
+) {
+	var called placement.MemberSet
 	for member := range (members & s.view.Members).All() {
 		if s.isCurrent() && s.IsReachable(placement.NodeID{Group: s.Self.Group, Member: member}) {
-			targets = append(targets, member)
+			called = called.Add(member)
 		}
 	}
-	var hasAnswered [placement.GroupSize]bool
+	targets, timer := slices.Collect(called.All()), s.lateness.startExchange(messageType, called.Remove(s.Self.Member))
 	s.RunAll(len(targets), func(index int) {
 		member := targets[index]
 		request := &batch[Request, RequestPointer]{elements: getBatch(member)}
 		sealed := s.sealMessage(messageType, getAssociatedData(messageType, s.Self.Member, member, false), request)
 		defer sealed.ReleaseBuffer()
+		s.countWireBytes(member, len(sealed.Sealed)+exchangeOverheadBytes)
 		var envelope Envelope
 		var reply batch[Reply, ReplyPointer]
-		if s.Call(ctx, placement.NodeID{Group: s.Self.Group, Member: member}, sealed, &envelope) == nil &&
+		err := s.Call(ctx, placement.NodeID{Group: s.Self.Group, Member: member}, sealed, &envelope)
+		timer.recordReply(member, s.Runtime.GetTime())
+		s.countWireBytes(member, len(envelope.Sealed))
+		isAnswered := err == nil &&
 			s.openMessage(&envelope, getAssociatedData(messageType, s.Self.Member, member, true), &reply) == nil &&
-			len(reply.elements) == len(request.elements) {
-			replies[member], hasAnswered[member] = reply.elements, true
-		}
-		if s.wireBytes != nil && member != s.Self.Member {
-			s.wireBytes.Add(int64(len(sealed.Sealed) + len(envelope.Sealed) + exchangeOverheadBytes))
-		}
+			len(reply.elements) == len(request.elements)
+		onReply(member, reply.elements, isAnswered)
 	})
-	for _, member := range targets {
-		if hasAnswered[member] {
-			answered = answered.Add(member)
-		}
+}
+
+func (s session) countWireBytes(member placement.MemberIndex, byteCount int) {
+	if s.wireBytes != nil && member != s.Self.Member {
+		s.wireBytes.Add(int64(byteCount))
 	}
-	return replies, answered
 }
 
 // memberBatches holds one batch for each member.

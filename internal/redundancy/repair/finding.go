@@ -36,6 +36,8 @@ type Finding struct {
 	hasUnexplainedLoss bool
 	// isSkipped is true if the step has left the stripe's plan unexecuted.
 	isSkipped bool
+	// needsSlowMember is true if the step has left the stripe to one that waits for the slow members.
+	needsSlowMember bool
 	// hasPostponedOrder is that of the step's [Plan].
 	hasPostponedOrder bool
 }

@@ -84,6 +84,9 @@ func (s session) planStripes(ctx context.Context, ids []stripeID) (findings []Fi
 				Key: key, Stripe: *stripe, Positions: placement.GetPositions(key, s.Self.Group),
 			}}
 			task.status.Asked = s.chooseInventoryMembers(key, stripe)
+			if finding.needsSlowMember = s.excludesAny(task.status.Asked); finding.needsSlowMember {
+				return
+			}
 			for member := range task.status.Asked.All() {
 				names.addElement(member, task.getWriteName())
 			}
@@ -118,9 +121,14 @@ func (s session) planStripes(ctx context.Context, ids []stripeID) (findings []Fi
 			status.Isolated = s.findIsolatedMembers()
 		}
 		status.IsOverdue = s.isOverdue != nil && s.isOverdue(task.finding.getID())
+		// Every set of helpers without the slow members may include a liar.
+		if status.Slow = s.slow; len(s.slow) > 0 && s.hasFailed(task.finding.getID()) {
+			status.Slow = nil
+		}
 		task.plan = PlanRepair(status, binary.BigEndian.Uint32(preference[:])+uint32(index))
 		*task.finding = newFinding(task.finding.subject, status, &task.plan, s.unready)
-		if task.finding.IsOwned = s.isOwner(s.view, status.Key, &status.Positions); !task.finding.IsComplete {
+		task.finding.needsSlowMember = s.excludesAny(task.plan.getParticipants())
+		if task.finding.IsOwned = s.isOwner(s.view, status.Key, &status.Positions); !task.finding.IsComplete && !task.finding.needsSlowMember {
 			tasks = append(tasks, task)
 		}
 	})

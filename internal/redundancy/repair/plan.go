@@ -36,7 +36,9 @@ type StripeStatus struct {
 	Isolated placement.MemberSet
 	// IsOverdue is true if earlier steps have postponed an order with 4 helpers without progress.
 	IsOverdue bool
-	Holdings  [placement.GroupSize]Holding
+	// Slow holds the members, the slowest first, that help only if no 3 others can.
+	Slow     []placement.MemberIndex
+	Holdings [placement.GroupSize]Holding
 }
 
 // getWritableMembers returns the members that answered and can store an item.
@@ -88,6 +90,14 @@ func (p *Plan) GetMissingCount() int {
 func (p *Plan) GetMissingShareCount() int {
 	const shareSlots sharing.SlotSet = 1<<placement.SharesPerStripe - 1
 	return (shareSlots &^ (p.Available | p.Unknown)).Count()
+}
+
+// getParticipants returns the targets and helpers of the orders.
+func (p *Plan) getParticipants() (members placement.MemberSet) {
+	for index := range p.Orders {
+		members |= p.Orders[index].getHelperMembers().Add(p.Orders[index].Target.Member)
+	}
+	return members
 }
 
 // HasWork reports whether the stripe differs from its intended state.
@@ -147,7 +157,7 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 	}
 	p.AwaitingCount++
 	sources := p.Available.Remove(slot)
-	helperSlots, hasHelpers := sharing.ChooseHelpers(int(status.Stripe.Index), slot, p.selectHelperSlots(status, sources), preference)
+	helperSlots, hasHelpers := p.chooseHelpers(status, slot, preference)
 	if !hasHelpers {
 		_, canDecode = sharing.ChooseHelpers(int(status.Stripe.Index), slot, sources, preference)
 		p.IsFinal = false
@@ -164,8 +174,7 @@ func (p *Plan) addSlot(status *StripeStatus, slot sharing.Slot, preference uint3
 
 // copyIsolatedItem orders slot onto a spare that can send it, if one is eligible.
 func (p *Plan) copyIsolatedItem(status *StripeStatus, slot sharing.Slot, preference uint32) {
-	sources := p.selectHelperSlots(status, p.Available.Remove(slot))
-	helperSlots, hasHelpers := sharing.ChooseHelpers(int(status.Stripe.Index), slot, sources, preference)
+	helperSlots, hasHelpers := p.chooseHelpers(status, slot, preference)
 	if !hasHelpers {
 		return
 	}
@@ -183,6 +192,23 @@ func (p *Plan) selectHelperSlots(status *StripeStatus, slots sharing.SlotSet) sh
 		}
 	}
 	return slots
+}
+
+// chooseHelpers returns slots that determine slot, and whose holders can contribute. It omits as many slow
+// members as 3 helpers permit.
+func (p *Plan) chooseHelpers(status *StripeStatus, slot sharing.Slot, preference uint32) (helperSlots sharing.SlotSet, isFound bool) {
+	for omittedCount := len(status.Slow); ; omittedCount-- {
+		sources := p.selectHelperSlots(status, p.Available.Remove(slot))
+		for source := range sources.All() {
+			if slices.Contains(status.Slow[:omittedCount], p.Holders[source]) {
+				sources = sources.Remove(source)
+			}
+		}
+		helperSlots, isFound = sharing.ChooseHelpers(int(status.Stripe.Index), slot, sources, preference)
+		if omittedCount == 0 || isFound && helperSlots.Count() < placement.SharesPerStripe {
+			return helperSlots, isFound
+		}
+	}
 }
 
 // chooseTarget returns the home of slot if it can store the item, or else a spare if the item is missing.

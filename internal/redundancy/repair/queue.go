@@ -327,6 +327,13 @@ func (q *queue) isOverdue(key stripeID) bool {
 	return q.entries[key].postponementCount >= maxPostponementCount
 }
 
+// hasFailed reports whether the last step of key made no progress.
+func (q *queue) hasFailed(key stripeID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.entries[key].failureCount > 0
+}
+
 // listSuspectedLosses returns, in ascending order, the keys whose last findings exceed the absences.
 func (q *queue) listSuspectedLosses(plannedCount int) (keys []stripeID) {
 	q.mutex.Lock()

@@ -53,6 +53,8 @@ type scan struct {
 	stepCount   int
 	// retainedKeys holds the inspected keys that have stripes of retained writes. Those follow all latest ones.
 	retainedKeys []retainedKey
+	// slowStripes holds the stripes that need a slow member. They share steps, so that no other stripe waits for it.
+	slowStripes []stripeID
 }
 
 type retainedKey struct {
@@ -207,13 +209,13 @@ func (s *Scheduler) updateComparison(ctx context.Context, view *View) *recordCom
 func (s *scan) hasKeys() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.isExhausted || len(s.retainedKeys) > 0
+	return !s.isExhausted || len(s.retainedKeys)+len(s.slowStripes) > 0
 }
 
 func (s *scan) isFinished() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isExhausted && len(s.retainedKeys) == 0 && s.stepCount == 0
+	return s.isExhausted && len(s.retainedKeys)+len(s.slowStripes) == 0 && s.stepCount == 0
 }
 
 // isRunnable reports whether s has keys for a step in state. A parked key needs a second inventory, so
@@ -224,11 +226,38 @@ func (s *scan) isRunnable(state *groupState, now time.Time) bool {
 	return s.hasKeys() && (!isSampled || s.hasMultiLossStripes())
 }
 
-// takeStripes returns the stripes of one step, which must end with a call of endStep.
+// removeSlowStripes returns the stripes of findings that need a slow member, and has their findings end their queue entries.
+func removeSlowStripes(findings []Finding) (ids []stripeID) {
+	for index := range findings {
+		if id := findings[index].getID(); findings[index].needsSlowMember {
+			ids, findings[index] = append(ids, id), Finding{subject: subject{stripeID: id}, IsComplete: true}
+		}
+	}
+	return ids
+}
+
+// addSlowStripes has later steps inspect ids, which must not be in a step.
+func (s *scan) addSlowStripes(ids []stripeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.slowStripes = append(s.slowStripes, ids...)
+}
+
+// takeSlowStripes returns size of those stripes or none, and after the last key also fewer.
+func (s *scan) takeSlowStripes(size int) (ids []stripeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.slowStripes) >= size || s.isExhausted {
+		size = min(size, len(s.slowStripes))
+		ids, s.slowStripes = s.slowStripes[:size:size], s.slowStripes[size:]
+	}
+	return ids
+}
+
+// takeStripes returns the next stripes of one step.
 func (s *scan) takeStripes(ctx context.Context, step session, minStripeCount int) []stripeID {
 	size := max(s.size.getKeyCount(), minStripeCount)
 	s.mutex.Lock()
-	s.stepCount++
 	isExhausted := s.isExhausted
 	s.mutex.Unlock()
 	if isExhausted {
@@ -271,6 +300,13 @@ func (s *scan) addRetainedKeys(findings []Finding) {
 			s.retainedKeys = append(s.retainedKeys, retainedKey{findings[index].Key, uint8(stripeCount)})
 		}
 	}
+}
+
+// beginStep must precede the taking of stripes, and endStep follow their step.
+func (s *scan) beginStep() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stepCount++
 }
 
 func (s *scan) endStep() {

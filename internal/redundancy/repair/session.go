@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -25,6 +26,11 @@ type session struct {
 	wireBytes *atomic.Int64
 	// isOverdue, if set, returns [StripeStatus.IsOverdue].
 	isOverdue func(stripeID) bool
+	// slow becomes [StripeStatus.Slow] unless hasFailed, which it requires, is true for the stripe.
+	slow      []placement.MemberIndex
+	hasFailed func(stripeID) bool
+	// excludesSlow is true if the step omits the stripes that need a member of slow.
+	excludesSlow bool
 	// pacer, if set, makes the orders wait for the budget.
 	pacer *orderPacer
 	// contributions, if set, holds the data of the contributions that this member computes.
@@ -129,6 +135,11 @@ func (s session) getReachableMembers() (members placement.MemberSet) {
 		}
 	}
 	return members
+}
+
+// excludesAny reports whether the step must not wait for one of members.
+func (s session) excludesAny(members placement.MemberSet) bool {
+	return s.excludesSlow && slices.ContainsFunc(s.slow, members.Contains)
 }
 
 func (s session) isCurrent() bool {

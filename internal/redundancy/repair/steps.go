@@ -102,16 +102,24 @@ func (s *Scheduler) requestWorker() {
 // runScanStep inspects the next keys of pass. It repairs those of at least minPriority from that
 // inventory, which saves a second one, and queues the others.
 func (s *Scheduler) runScanStep(ctx context.Context, state *groupState, pass *scan, minPriority priority) {
+	pass.beginStep()
 	defer pass.endStep()
 	step := s.newSession(state)
-	keys, hasQueuedKeys := s.queue.takeListedKeys(pass.takeStripes(ctx, step, s.getBatchSize()))
+	listed := pass.takeSlowStripes(s.getBatchSize())
+	isSlowStep := len(listed) > 0
+	if !isSlowStep {
+		listed = pass.takeStripes(ctx, step, s.getBatchSize())
+	}
+	keys, hasQueuedKeys := s.queue.takeListedKeys(listed)
 	if pass.hasKeys() {
 		s.requestWorker()
 	}
 	if pass.basis == state.getBasis() && !hasQueuedKeys {
 		step.survey = pass.survey
 	}
+	step.excludesSlow = step.survey != nil && !isSlowStep
 	findings, tasks := s.inspectKeys(ctx, &step, keys)
+	slowStripes := removeSlowStripes(findings)
 	pass.addRetainedKeys(findings)
 	if pass.countLosses(tasks); pass.hasMultiLossStripes() {
 		minPriority = multiLossPriority
@@ -127,15 +135,17 @@ func (s *Scheduler) runScanStep(ctx context.Context, state *groupState, pass *sc
 		finding.isSkipped = finding.getPriority() < minPriority
 		return finding.isSkipped
 	})
-	pass.size.recordInspection(len(keys), len(tasks), s.getBatchSize())
+	pass.size.recordInspection(len(keys), len(tasks)+len(slowStripes), s.getBatchSize())
 	s.executeTasks(ctx, step, tasks)
 	s.finishSteps(state, findings)
+	pass.addSlowStripes(slowStripes)
 }
 
 // inspectKeys takes an inventory in step. It returns a finding for each of keys, and the tasks that
 // have work now, those with the most missing items first.
 func (s *Scheduler) inspectKeys(ctx context.Context, step *session, keys []stripeID) ([]Finding, []*stripeTask) {
-	step.wireBytes, step.isOverdue = new(atomic.Int64), s.queue.isOverdue
+	step.wireBytes, step.isOverdue, step.hasFailed = new(atomic.Int64), s.queue.isOverdue, s.queue.hasFailed
+	step.slow = s.agent.lateness.listSlowMembers(step.view.Members, s.runtime.GetTime())
 	inventoryContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	findings, tasks := step.planStripes(inventoryContext, keys)
 	cancel()

@@ -66,7 +66,8 @@ func (n *node) createServices(settings *config.Node) {
 		Call: n.callMember, Sync: n.storage.Sync, RunAll: n.runtime.RunAll, Submit: n.submitCommand, Random: n.random, MessageLog: n.messageLog,
 		GetUnixSeconds: n.catchUp.GetGenerationHint, SynchronizeMembers: n.catchUp.SynchronizeMembers, Gate: n.gate,
 		Runtime: n.runtime, HasWorker: func() bool { return n.broker.CountWorkers() > 0 }, IsCatchUpBlocked: n.catchUp.IsBlocked,
-		RebuildSlots: n.rebuildSlots,
+		RebuildSlots:      n.rebuildSlots,
+		StartDetachedTask: func(task func(context.Context)) { n.runtime.StartTask(func() { task(n.ctx) }) },
 		IsReachable: func(peer placement.NodeID) bool {
 			return peer == n.self.Node || n.caller.GetPeerState(peer).IsReachable
 		},
