@@ -29,6 +29,8 @@ const (
 	roundTripStep = 4 * time.Millisecond
 	// assignmentTimeout is the time after its last relayed task for which a path stays with its worker.
 	assignmentTimeout = 2 * time.Second
+	// The returns of one returnWorkerPeriod, and so usually those of a step, go to one worker.
+	returnWorkerPeriod = time.Second
 
 	maxWorkerCount = 1024
 	maxTaskCount   = 8192
@@ -48,6 +50,8 @@ type Decider interface {
 // for concurrent use. Its callbacks run without its lock.
 type Broker struct {
 	getTime func() time.Duration
+	// firstTicket is random, and so makes nodes select different workers for their returns.
+	firstTicket Ticket
 
 	mutex sync.Mutex
 	// workers is in the order of their first polls.
@@ -98,7 +102,10 @@ func (a *pathAssignment) acceptsAnyTask() bool {
 
 // NewBroker returns the broker of one run of a node. firstTicket must be random, and getTime monotonic.
 func NewBroker(firstTicket Ticket, getTime func() time.Duration) *Broker {
-	return &Broker{getTime: getTime, nextTicket: firstTicket, tasks: map[Ticket]*pendingTask{}, paths: map[string]*pathAssignment{}}
+	return &Broker{
+		getTime: getTime, firstTicket: firstTicket, nextTicket: firstTicket,
+		tasks: map[Ticket]*pendingTask{}, paths: map[string]*pathAssignment{},
+	}
 }
 
 func (b *Broker) unlockAndRunCallbacks() {
@@ -151,25 +158,34 @@ func (b *Broker) assignWorker(request *register.SubmitRequest, previous *pathAss
 	}
 }
 
-// getRank orders workers by distance, then those that have not answered a probe, then the suspected ones.
-func (w *worker) getRank() time.Duration {
+// getRank orders workers by distance unless ignoresDistance, then those that have not answered a probe, then the
+// suspected ones.
+func (w *worker) getRank(ignoresDistance bool) time.Duration {
 	switch {
 	case w.isSuspected:
 		return math.MaxInt64
 	case w.isProbed:
 		return math.MaxInt64 - 1
+	case ignoresDistance:
+		return 0
 	default:
 		return w.roundTrip / roundTripStep
 	}
 }
 
 // selectWorker returns a worker of the lowest rank that has a right to the path of request, or nil.
+//
+// Returns rotate through the workers at any distance: a few sites hold most handoffs, and each worker has a rate.
 func (b *Broker) selectWorker(request *register.SubmitRequest, hasRight func(Decider, string) bool) *worker {
+	affinityKey, rotates := request.Path, isReturn(request)
+	if rotates {
+		affinityKey = fmt.Sprintf("%d/%d", b.firstTicket, b.getTime()/returnWorkerPeriod)
+	}
 	var nearest []*worker
 	for _, w := range b.workers {
 		order := -1
 		if len(nearest) > 0 {
-			order = cmp.Compare(w.getRank(), nearest[0].getRank())
+			order = cmp.Compare(w.getRank(rotates), nearest[0].getRank(rotates))
 		}
 		if order > 0 || !hasRight(w.decider, request.Path) {
 			continue
@@ -181,10 +197,6 @@ func (b *Broker) selectWorker(request *register.SubmitRequest, hasRight func(Dec
 	}
 	if len(nearest) == 0 {
 		return nil
-	}
-	affinityKey := request.Path
-	if isReturn(request) {
-		affinityKey = fmt.Sprint(getVoterGroups(&request.Command)) // One worker then has a whole batch.
 	}
 	return slices.MaxFunc(nearest, func(first, second *worker) int {
 		return cmp.Compare(getAffinity(first.id, affinityKey), getAffinity(second.id, affinityKey))

@@ -1,7 +1,7 @@
 // Package delegation runs, in clients, the ballots that nodes need but may not propose.
 //
 // A [Worker] is a gateway or another long-running client. It polls every node. A node's [Broker]
-// gives its nearest worker two kinds of task: the signed command of a contending client, and its
+// gives a worker, usually the nearest, two kinds of task: the signed command of a contending client, and its
 // own request for maintenance, which the worker checks because the node may be lying.
 package delegation
 

@@ -13,7 +13,7 @@ const (
 	// These rates of one worker bound the tail latency of clients, which rises long before a queue stands. An idle worker
 	// cannot see the clients of others. The rate of an overloaded one only lets a move of key ranges end under any load.
 	idleReturnsPerSecond       = 400
-	busyReturnsPerSecond       = 200
+	busyReturnsPerSecond       = 128
 	overloadedReturnsPerSecond = 4
 	// maxReturnQueueingDelay is above the standing delay of the slowest group in a cluster that has spare capacity.
 	maxReturnQueueingDelay = 10 * time.Millisecond

@@ -154,13 +154,16 @@ func TestStoppingWorkerRefusesTheWaitingReturns(t *testing.T) {
 	})
 }
 
-func TestNodeGivesTheReturnsOfEqualVotersToOneWorker(t *testing.T) {
+func TestStepsOfReturnsRotateThroughWorkersAtAnyDistance(t *testing.T) {
+	const workerCount = 4
 	b, selected := newTestBroker(t), map[WorkerID]bool{}
-	for id := range WorkerID(4) {
-		b.startLiveWorker(id, "", 0)
+	for id := range WorkerID(workerCount) {
+		b.startLiveWorker(id, "", time.Duration(id)*20*time.Millisecond)
 	}
-	for index := range 32 {
-		selected[b.selectWorker(new(newReturnRequest(index, 0)), Decider.MayDecide).id] = true
+	for range 32 {
+		id := b.selectWorker(new(newReturnRequest(0, 0)), Decider.MayDecide).id
+		require.Equal(t, id, b.selectWorker(new(newReturnRequest(1, 1)), Decider.MayDecide).id)
+		selected[id], b.now = true, b.now+returnWorkerPeriod
 	}
-	require.Len(t, selected, 1)
+	require.Len(t, selected, workerCount)
 }
