@@ -8,6 +8,8 @@
 
 **Fix.** [Rollback counters](../rollback-counters.md) in other sites prove a restore, and such a disk no longer vouches for its group's writes. The recovery then waits for `force-recovery`. It also merges the commits of handoff groups, so a put that is younger than any counter refuses too.
 
+**On the real programs** (5 sites, one run each): 12 secrets were deleted while a fourth site was down, and three sites then returned to snapshots. 6e39494b returned 4 of them. With the fix all reads refused, `status` named `force-recovery`, and that ended the wait. A `kill -9` of all sites needed no operator.
+
 **Remains.** `model/rollback_counter.pml` shows both cases:
 
 - No answering site has a counter from after the snapshots, as when the whole cluster returns to one moment. That equals a power loss at that moment, so no fix is possible.
