@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/admission"
 )
@@ -16,17 +15,6 @@ var errRefused = fmt.Errorf("%w: %w", ErrUnavailable, ErrOverloaded)
 func (c *Client) IsOverloaded() bool { return c.limiter.IsOverloaded() }
 
 func (c internals) GetLimiter() *admission.Limiter { return c.limiter }
-
-func (c *Client) getCongestion(class admission.Class) time.Duration {
-	readDelay, writeDelay := c.coordinator.GetReplyDelays()
-	if admission.Tune("ping", 0) > 0 {
- readDelay = c.pool.GetCongestion()
-}
-	if class == admission.ClassRead {
-		return readDelay
-	}
-	return max(readDelay, time.Duration(float64(writeDelay)/admission.Tune("vd", 2)))
-}
 
 func (c *Client) acquireSlot(ctx context.Context, class admission.Class) error {
 	if c.limiter.AcquireSlot(ctx, class) != nil {

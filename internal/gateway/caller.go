@@ -83,20 +83,12 @@ type trackedConnection struct {
 	processedSize atomic.Uint64
 	// backlogStart is the end of the first of the latest reads that all filled their buffers, or nil.
 	backlogStart atomic.Pointer[time.Time]
-	// handshakes is nil unless the connection is from [PaceListener].
-	handshakes *handshakeQueue
-	// finishHandshake is not nil between the admission of the handshake and the caller's answer.
-	finishHandshake func()
 }
 
 func (c *trackedConnection) Read(buffer []byte) (int, error) {
 	c.processedSize.Store(c.readSize.Load())
 	startedAt := time.Now()
 	size, err := c.TCPConn.Read(buffer)
-	if c.finishHandshake != nil {
-		c.finishHandshake()
-		c.finishHandshake = nil
-	}
 	c.readSize.Add(uint64(size))
 	c.recordRead(size == len(buffer), startedAt)
 	return size, err
@@ -146,13 +138,4 @@ func getTCPInfo(conn *net.TCPConn) (info *unix.TCPInfo, err error) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	})
 	return info, errors.Join(controlErr, err)
-}
-
-// getRoundTripTime returns the kernel's least measurement, or 0 if unknown.
-func (c *trackedConnection) getRoundTripTime() time.Duration {
-	info, err := getTCPInfo(c.TCPConn)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(info.Min_rtt) * time.Microsecond
 }

@@ -41,36 +41,36 @@ var (
 	retryAfter = []string{"1"}
 )
 
-func (o operation) getClass() admission.Class {
-	if o.required == access.Read {
-		return admission.ClassRead
-	}
-	return admission.ClassWrite
+// isShedding is false for a patch, because it waits for the other patches of its path.
+func (e *exchange) isShedding() bool {
+	return e.Limiter != nil && e.Limiter.IsShedding() && e.request.Method != http.MethodPatch
 }
 
-// checkInputBacklog refuses a request that has waited too long in its HTTP/2 connection while its class is shed.
-func (e *exchange) checkInputBacklog(class admission.Class) error {
-	if e.request.ProtoMajor == 1 || e.Limiter == nil || !e.Limiter.IsSheddingClass(class) {
-		return nil
+// isBacklogged reports whether the request has waited too long in its HTTP/2 connection while the limiter sheds.
+func (e *exchange) isBacklogged() bool {
+	if !e.isShedding() || e.request.ProtoMajor == 1 {
+		return false
 	}
-	if conn := e.getConnection(); conn == nil || conn.getBacklogTime(e.arrivedAt) <= maxInputBacklogTime {
-		return nil
-	}
-	e.Limiter.RecordRefusal(class)
-	return errShed
+	conn := e.getConnection()
+	return conn != nil && conn.getBacklogTime(e.arrivedAt) > maxInputBacklogTime
 }
 
-// reserveSlot waits for the admission of the request, before it is logged or parsed. The store admits each
-// operation of a patch itself, because a patch waits for the others of its path.
-func (e *exchange) reserveSlot(class admission.Class) (err error) {
-	if e.Limiter == nil || e.request.Method == http.MethodPatch {
-		return nil
+// reserveSlot waits for the admission of the request, before it is logged or parsed. It returns no reservation
+// unless the limiter is shedding.
+func (e *exchange) reserveSlot(selected operation) (*admission.Reservation, error) {
+	if !e.isShedding() {
+		return nil, nil //nolint:nilnil // The store then admits each operation itself.
 	}
-	if e.reservation, err = e.Limiter.ReserveSlot(e.request.Context(), class); err != nil {
-		return errShed
+	class := admission.ClassWrite
+	if selected.required == access.Read {
+		class = admission.ClassRead
 	}
-	e.request = e.request.WithContext(e.reservation)
-	return nil
+	reservation, err := e.Limiter.ReserveSlot(e.request.Context(), class)
+	if err != nil {
+		return nil, errShed
+	}
+	e.request = e.request.WithContext(reservation)
+	return reservation, nil
 }
 
 // prepareRefusal logs or counts a request without a start record, and may delay it. It waits for no sync.

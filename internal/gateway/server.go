@@ -35,7 +35,6 @@ func ServeHTTPS(ctx context.Context, listener net.Listener, getCertificate Certi
 	// The handshake proves the key of an optional client certificate, and a login verifies its chain.
 	tlsConfig := &tls.Config{
 		GetCertificate: getCertificate, MinVersion: tls.VersionTLS12, ClientAuth: tls.RequestClientCert,
-		GetConfigForClient: admitHandshake,
 	}
 	server := &http.Server{
 		BaseContext:       func(net.Listener) context.Context { return requestContext },

@@ -1,72 +1,105 @@
 package admission
 
-import "time"
-
-// A class is shed once its queue reaches maxQueueingTime or maxQueueLength. From a wait of minSheddingWait, either of
-// these shows sooner that its callers do not slow down:
-//   - The backlog has grown by a tenth, and by minGrowth, in each of two consecutive periods. The workers of a closed
-//     loop start sooner, and then add nothing.
-//   - Callers have abandoned minAbandonmentCount operations in those periods.
-const (
-	maxQueueingTime     = 3 * time.Second
-	maxQueueLength      = 1 << 13
-	minSheddingWait     = 500 * time.Millisecond
-	growthDivisor       = 10
-	minGrowth           = 8
-	minAbandonmentCount = 8
-	// Shedding ends sheddingTime after the last refusal.
-	sheddingTime = time.Second
-
-	intervalLength      = 50 * time.Millisecond
-	periodIntervalCount = 8
-	intervalCount       = 2*periodIntervalCount + 1
+import (
+	"math/bits"
+	"time"
 )
 
-type interval struct {
-	// backlog counts the operations that ran or waited at the start.
-	backlog int
-	// abandonmentCount counts the operations whose contexts ended before they did.
+const (
+	intervalLength = 50 * time.Millisecond
+	// The throughput is the highest of any windowIntervalCount consecutive intervals among the
+	// last intervalCount, so a pause of the process or of the cluster does not lower it.
+	intervalCount       = 128
+	windowIntervalCount = 10
+	windowLength        = windowIntervalCount * intervalLength
+	// A peak backlog that is not reached for peakLifetime is replaced by the current one.
+	peakLifetime = 2 * time.Second
+)
+
+// intervalCounts describes the operations that ended in one interval.
+type intervalCounts struct {
+	completionCounts [classCount]int
+	// abandonmentCount counts the operations whose contexts ended first.
 	abandonmentCount int
 }
 
-// loadHistory describes the behaviour of the callers in the last intervalCount intervals.
-type loadHistory struct {
-	// intervals is a ring, in which the current interval has the index intervalNumber % intervalCount.
-	intervals      [intervalCount]interval
-	intervalNumber int64
+func (c *intervalCounts) addCounts(other intervalCounts, sign int) {
+	for class, count := range other.completionCounts {
+		c.completionCounts[class] += sign * count
+	}
+	c.abandonmentCount += sign * other.abandonmentCount
 }
 
-// advanceTime reports whether now is in a new interval. backlog must not have changed since the last call.
-func (h *loadHistory) advanceTime(now time.Duration, backlog int) bool {
-	elapsedCount := int64(now/intervalLength) - h.intervalNumber
-	h.intervalNumber += elapsedCount
-	for age := range int(min(elapsedCount, intervalCount)) {
-		*h.getInterval(age) = interval{backlog: backlog}
+func (c *intervalCounts) sumCompletions() (count, cost int) {
+	for class, classTotal := range c.completionCounts {
+		count, cost = count+classTotal, cost+classTotal*classCosts[class]
 	}
-	return elapsedCount > 0
+	return count, cost
+}
+
+// loadHistory describes the recent throughput, and the backlog: the operations that run or wait.
+type loadHistory struct {
+	// intervals is a ring, in which the current interval has the index intervalNumber % intervalCount.
+	intervals      [intervalCount]intervalCounts
+	intervalNumber int64
+	// latestWindow sums the complete intervals of the latest window. peakWindow is the window whose
+	// completions have the highest cost, peakWindowCost.
+	latestWindow, peakWindow intervalCounts
+	peakWindowCost           int
+
+	peakBacklog   int
+	peakReachedAt time.Duration
+	// Bit i of growthMask is set if the backlog exceeded peakBacklog i intervals ago.
+	growthMask uint64
+}
+
+// advanceTime reports whether now is in a new interval.
+func (h *loadHistory) advanceTime(now time.Duration) bool {
+	elapsedCount := int64(now/intervalLength) - h.intervalNumber
+	if elapsedCount <= 0 {
+		return false
+	}
+	h.intervalNumber += elapsedCount
+	h.growthMask <<= elapsedCount
+	for age := range int(min(elapsedCount, intervalCount)) {
+		*h.getInterval(age) = intervalCounts{}
+	}
+	h.latestWindow, h.peakWindow, h.peakWindowCost = intervalCounts{}, intervalCounts{}, 0
+	for age := intervalCount - 1; age > 0; age-- {
+		h.latestWindow.addCounts(*h.getInterval(age), 1)
+		if expiredAge := age + windowIntervalCount; expiredAge < intervalCount {
+			h.latestWindow.addCounts(*h.getInterval(expiredAge), -1)
+		}
+		if _, cost := h.latestWindow.sumCompletions(); cost > h.peakWindowCost {
+			h.peakWindow, h.peakWindowCost = h.latestWindow, cost
+		}
+	}
+	return true
 }
 
 // getInterval returns the interval that precedes the current one by age, which is below intervalCount.
-func (h *loadHistory) getInterval(age int) *interval {
+func (h *loadHistory) getInterval(age int) *intervalCounts {
 	return &h.intervals[(h.intervalNumber+intervalCount-int64(age))%intervalCount]
 }
 
-func (h *loadHistory) addAbandonment() { h.getInterval(0).abandonmentCount++ }
-
-func (h *loadHistory) requiresShedding(longestWait time.Duration, queueLength int) bool {
-	if longestWait >= maxQueueingTime || queueLength >= maxQueueLength {
-		return true
+// addBacklog records the backlog at an arrival.
+func (h *loadHistory) addBacklog(now time.Duration, backlog int) {
+	if backlog > h.peakBacklog {
+		h.growthMask |= 1
 	}
-	abandonmentCount := 0
-	for _, counts := range h.intervals {
-		abandonmentCount += counts.abandonmentCount
+	if backlog >= h.peakBacklog || now-h.peakReachedAt > peakLifetime {
+		h.peakBacklog, h.peakReachedAt = backlog, now
 	}
-	return longestWait >= minSheddingWait &&
-		(abandonmentCount >= minAbandonmentCount || h.hasGrownUntil(0) && h.hasGrownUntil(periodIntervalCount))
 }
 
-// hasGrownUntil reports whether the backlog grew in the period that ended age intervals ago.
-func (h *loadHistory) hasGrownUntil(age int) bool {
-	before := h.getInterval(age + periodIntervalCount).backlog
-	return h.getInterval(age).backlog >= before+max(before/growthDivisor, minGrowth)
+// hasGrownFor reports whether the backlog has set a peak in this interval, and in two thirds of those
+// in the last period.
+func (h *loadHistory) hasGrownFor(period time.Duration) bool {
+	count := int(period / intervalLength)
+	return h.growthMask&1 != 0 && 3*bits.OnesCount64(h.growthMask&(1<<count-1)) >= 2*count
+}
+
+// estimateCost returns the cost of the operations that complete in period.
+func (h *loadHistory) estimateCost(period time.Duration) int {
+	return int(time.Duration(h.peakWindowCost) * period / windowLength)
 }
