@@ -76,11 +76,11 @@ func openConfig(settings *config.Client) (*Client, error) {
 		clusterMap: opened.GetMap(), pool: opened.GetPool(), coordinator: opened, writerKeys: writerKeys,
 		clusterID:      writerkey.NewClusterID(opened.GetMap().Get().Salt),
 		keyReference:   keyReference{signedSet: opened.NewSignedSet(true), readSemaphore: semaphore.NewWeighted(1)},
-		limiter:        admission.NewLimiter(opened.GetPool().GetCongestion),
 		readContention: newContentionTable(), writeContention: newContentionTable(),
 		deleteRetention: cmp.Or(time.Duration(settings.DeleteRetentionSeconds)*time.Second, DefaultDeleteRetention),
 		itemFormat:      settings.ItemFormat,
 	}
+	c.limiter = admission.NewLimiter(c.getCongestion)
 	c.pool.StartPeriodicTask(referenceCheckInterval, c.refreshReference)
 	return c, nil
 }

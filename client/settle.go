@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/wayward-custody/sharevault/internal/base/admission"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 )
 
@@ -50,6 +51,11 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
+	// An unsettled write keeps its slot, and is never refused.
+	if err := c.acquireSlot(admission.WithExemption(ctx), admission.ClassWrite); err != nil {
+		return Metadata{}, writeErr
+	}
+	defer c.limiter.ReleaseSlot(ctx, admission.ClassWrite)
 	switch result := c.coordinator.SettleCommand(ctx, write.path, write.command); result.Status {
 	case register.StatusApplied:
 		return newWriteMetadata(&result, cmp.Or(write.command.ImportedAt, write.command.IssuedAt)), nil

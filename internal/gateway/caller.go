@@ -83,6 +83,8 @@ type trackedConnection struct {
 	processedSize atomic.Uint64
 	// backlogStart is the end of the first of the latest reads that all filled their buffers, or nil.
 	backlogStart atomic.Pointer[time.Time]
+	// handshake is nil unless the connection is from [PaceListener].
+	handshake *handshake
 }
 
 func (c *trackedConnection) Read(buffer []byte) (int, error) {
@@ -91,7 +93,24 @@ func (c *trackedConnection) Read(buffer []byte) (int, error) {
 	size, err := c.TCPConn.Read(buffer)
 	c.readSize.Add(uint64(size))
 	c.recordRead(size == len(buffer), startedAt)
+	if c.handshake != nil {
+		c.handshake.recordRead()
+	}
 	return size, err
+}
+
+func (c *trackedConnection) Write(buffer []byte) (int, error) {
+	if c.handshake != nil {
+		c.handshake.recordWrite()
+	}
+	return c.TCPConn.Write(buffer)
+}
+
+func (c *trackedConnection) Close() error {
+	if c.handshake != nil {
+		c.handshake.endHandshake()
+	}
+	return c.TCPConn.Close()
 }
 
 // recordRead ends the backlog after a read that has emptied the socket, or has waited for input.

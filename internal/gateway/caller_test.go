@@ -27,7 +27,7 @@ func startCheckedRequest(ctx context.Context, t *testing.T, isHTTP2 bool) *excha
 	tcpListener, err := tcp.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	// The check must work through the listener that a gateway uses.
-	listener := PaceListener(tcpListener, fixedLoad{})
+	listener := PaceListener(tcpListener, new(fakeLoad))
 	requests := make(chan *http.Request)
 	go func() {
 		_ = ServeHTTPS(t.Context(), listener, func(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/base/admission"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/gateway/accesslog"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
@@ -41,6 +42,8 @@ type exchange struct {
 	readStart pendingRecord
 	// workSlots is nil unless the request holds one of them.
 	workSlots *slotPool
+	// reservation is nil unless the request holds a slot of the limiter.
+	reservation *admission.Reservation
 }
 
 func (e *exchange) authorizeRequest(required access.Permission) error {

@@ -5,89 +5,107 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/sys/unix"
 
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 )
 
 const (
-	// handshakesPerProcessor leaves the TLS handshakes of a second about a tenth of each processor.
-	handshakesPerProcessor = 200
-	// Callers may open handshakeBurst connections at once, but not while requests are refused. That
-	// allowance returns in burstRefillTime.
-	burstRefillTime      = 10 * time.Second
-	handshakeBurst       = 1024
-	steadyHandshakeBurst = 32
-	// A connection that has waited for lateAcceptDelay shows an overload whose requests do not reach the client.
-	lateAcceptDelay = 100 * time.Millisecond
-	// maxAcceptDelay bounds the wait in the kernel's accept queue under overload. In a
-	// longer queue, every request would reach its timeout during or just after its handshake.
-	maxAcceptDelay = time.Second
+	// The accept queue is standing once it has not been short for standingTime, and has standingQueueLength
+	// connections. A burst of dials that arrives sooner is accepted whole. It stands until it has been short for
+	// recoveryTime, within which the senders of ignored dials repeat them.
+	shortQueueLength    = 8
+	standingQueueLength = 32
+	standingTime        = 150 * time.Millisecond
+	recoveryTime        = 1200 * time.Millisecond
 )
 
 // LoadSource is the part of [admission.Limiter] that [PaceListener] uses.
 type LoadSource interface {
-	IsOverloaded() bool
-	IsShedding() bool
+	RecordCallerBacklog()
+	AreCallersTimingOut() bool
 }
 
-// pacedListener limits the rate of handshakes under overload. Callers open a connection for each late
-// response, and those handshakes would otherwise displace the requests on established connections. It
-// closes the excess at once, because a wait would hide the backlog from admission control, and a caller
-// that queues its requests for a connection learns of the overload only from a failed dial.
-// See journal/overload.md.
+// pacedListener keeps a storm of dials from displacing the requests on established connections.
+//
+// An HTTP/1.1 caller such as [net/http.Transport] dials for each request that finds no idle connection, and sends
+// the request on whichever connection is free first. A dial that waits thus fails no request, and one that is closed does.
+// A handshake costs the caller as much as 10 requests, and a part of that as soon as TCP connects. The excess
+// therefore waits in the kernel, which ignores further dials while that queue is standing.
+// See journal/connection-storms.md.
 type pacedListener struct {
 	*tcp.Listener
-	load                      LoadSource
-	burstBudget, steadyBudget *rate.Limiter
+	load       LoadSource
+	handshakes *handshakeWindow
+	queue      acceptQueue
 }
 
-// PaceListener returns listener. While load is overloaded, it closes the connections that exceed a
-// rate or have waited too long.
+// PaceListener returns listener with a bound on its concurrent handshakes. Only one goroutine may call its Accept.
 func PaceListener(listener *tcp.Listener, load LoadSource) net.Listener {
-	handshakeRate := rate.Limit(handshakesPerProcessor * runtime.GOMAXPROCS(0))
-	return pacedListener{
-		Listener: listener, load: load,
-		burstBudget:  rate.NewLimiter(rate.Every(burstRefillTime/handshakeBurst), handshakeBurst),
-		steadyBudget: rate.NewLimiter(handshakeRate, steadyHandshakeBurst),
-	}
+	return &pacedListener{Listener: listener, load: load, handshakes: newHandshakeWindow(runtime.GOMAXPROCS(0))}
 }
 
-// Accept returns a [*net.TCPConn], which [trackingListener] needs for the check of a disconnect.
-func (l pacedListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.AcceptTCP()
-		if err != nil {
+// Accept returns a [trackedConnection].
+func (l *pacedListener) Accept() (net.Conn, error) {
+	// If a caller's queue for connections is as long as its timeout, each request gets one just in time to
+	// close it. Only failed dials empty that queue.
+	refusesDials := l.queue.isStanding && l.load.AreCallersTimingOut()
+	if !refusesDials {
+		l.handshakes.waitUntilOpen()
+	} else if !l.handshakes.isOpen() {
+		if err := l.RefuseDialsDuring(l.handshakes.waitUntilOpen, standingQueueLength); err != nil {
 			return nil, err
 		}
-		if l.admitConnection(getReceiveAge(conn)) {
-			return conn, nil
-		}
-		_ = conn.Close() // Nothing was read or written.
+		l.updateQueue(standingQueueLength)
 	}
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	l.updateQueue(l.GetQueueLength())
+	return l.trackConnection(conn), nil
 }
 
-func (l pacedListener) admitConnection(acceptDelay time.Duration) bool {
-	isOverloaded, isLate := l.load.IsOverloaded(), acceptDelay >= lateAcceptDelay
-	switch {
-	case isOverloaded && acceptDelay > maxAcceptDelay:
-		return false
-	case !l.load.IsShedding() && (l.burstBudget.Allow() || !isOverloaded && !isLate):
-		return true
-	case isLate || !l.steadyBudget.Allow():
-		return false
-	default:
-		// A gateway that is out of CPU time thus starts one handshake in each round of its scheduler.
-		runtime.Gosched()
-		return true
-	}
-}
-
-// getReceiveAge returns the time since conn was established or last received data, or 0 if unknown.
-func getReceiveAge(conn *net.TCPConn) time.Duration {
+func (l *pacedListener) trackConnection(conn *net.TCPConn) *trackedConnection {
 	info, err := getTCPInfo(conn)
 	if err != nil {
-		return 0
+		info = new(unix.TCPInfo)
 	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond
+	// The kernel reports the largest value if it has no measurement.
+	roundTripTime := time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+	// In a storm, a connection is silent because its caller lacks CPU time.
+	started := l.handshakes.trackHandshake(roundTripTime, l.queue.isStanding || info.Bytes_received > 0)
+	return &trackedConnection{TCPConn: conn, handshake: started}
+}
+
+func (l *pacedListener) updateQueue(connectionCount int) {
+	wasStanding := l.queue.isStanding
+	if l.queue.recordLength(connectionCount); l.queue.isStanding && connectionCount >= shortQueueLength {
+		l.load.RecordCallerBacklog()
+	}
+	switch {
+	case l.queue.isStanding && !wasStanding:
+		l.SetBacklog(standingQueueLength)
+	case wasStanding && !l.queue.isStanding:
+		l.SetBacklog(tcp.MaxBacklog)
+	}
+}
+
+// acceptQueue describes the connections that wait in the kernel.
+type acceptQueue struct {
+	// longSince is zero while the queue is short. longAt is the last time at which it was not.
+	longSince, longAt time.Time
+	isStanding        bool
+}
+
+func (q *acceptQueue) recordLength(connectionCount int) {
+	now := time.Now()
+	if connectionCount < shortQueueLength {
+		q.longSince, q.isStanding = time.Time{}, q.isStanding && now.Sub(q.longAt) < recoveryTime
+		return
+	}
+	if q.longAt = now; q.longSince.IsZero() {
+		q.longSince = now
+	}
+	q.isStanding = q.isStanding || connectionCount >= standingQueueLength && now.Sub(q.longSince) >= standingTime
 }

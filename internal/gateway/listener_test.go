@@ -3,6 +3,8 @@ package gateway
 import (
 	"io"
 	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,22 +12,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
+	"github.com/wayward-custody/sharevault/internal/tests/addresstest"
 )
 
-type fixedLoad struct{ isOverloaded, isShedding bool }
+type fakeLoad struct{ hasCallerBacklog, areCallersTimingOut atomic.Bool }
 
-func (l fixedLoad) IsOverloaded() bool { return l.isOverloaded }
-func (l fixedLoad) IsShedding() bool   { return l.isShedding }
+func (l *fakeLoad) RecordCallerBacklog()      { l.hasCallerBacklog.Store(true) }
+func (l *fakeLoad) AreCallersTimingOut() bool { return l.areCallersTimingOut.Load() }
 
-// createStaleConnection returns a listener, and a connection that has waited for longer than maxAcceptDelay.
-func createStaleConnection(t *testing.T, isOverloaded bool) (net.Listener, net.Conn) {
+// newStandingListener returns a listener whose accept queue is standing, and the callers' ends of that queue.
+func newStandingListener(t *testing.T, load *fakeLoad) (*pacedListener, []net.Conn) {
 	t.Helper()
-	listener, err := tcp.Listen("127.0.0.1:0")
+	tcpListener, err := tcp.Listen(addresstest.ReserveAddress(t))
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	conn := dialListener(t, listener)
-	time.Sleep(2 * maxAcceptDelay)
-	return PaceListener(listener, fixedLoad{isOverloaded: isOverloaded}), conn
+	t.Cleanup(func() { _ = tcpListener.Close() })
+	listener, waiting := PaceListener(tcpListener, load).(*pacedListener), make([]net.Conn, 2*standingQueueLength)
+	for index := range waiting {
+		waiting[index] = dialListener(t, listener)
+	}
+	require.Eventually(t, func() bool { return listener.GetQueueLength() == len(waiting) }, time.Minute, time.Millisecond)
+	requireAccept(t, listener, waiting[0])
+	require.False(t, load.hasCallerBacklog.Load(), "a burst is no backlog")
+	time.Sleep(standingTime)
+	requireAccept(t, listener, waiting[1])
+	require.True(t, load.hasCallerBacklog.Load())
+	return listener, waiting[2:]
 }
 
 func dialListener(t *testing.T, listener net.Listener) net.Conn {
@@ -36,57 +47,87 @@ func dialListener(t *testing.T, listener net.Listener) net.Conn {
 	return conn
 }
 
-func TestStaleConnectionIsAcceptedWithoutOverload(t *testing.T) {
-	listener, stale := createStaleConnection(t, false)
-	dialListener(t, listener)
+func requireAccept(t *testing.T, listener net.Listener, dialed net.Conn) {
+	t.Helper()
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	defer accepted.Close()
-	require.Equal(t, stale.LocalAddr().String(), accepted.RemoteAddr().String())
+	require.Equal(t, dialed.LocalAddr().String(), accepted.RemoteAddr().String())
+	require.NoError(t, accepted.Close())
 }
 
-func TestOverloadClosesStaleConnectionsAndAcceptsNewOnes(t *testing.T) {
-	listener, stale := createStaleConnection(t, true)
-	go func() {
-		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			_, _ = accepted.Write([]byte("accepted"))
-			_ = accepted.Close()
-		}
-	}()
-	readResponse := func(conn net.Conn) string {
-		response, err := io.ReadAll(conn)
-		require.NoError(t, err)
-		return string(response)
+func TestStandingQueueIgnoresFurtherDialsUntilItIsServed(t *testing.T) {
+	listener, waiting := newStandingListener(t, new(fakeLoad))
+	_, err := net.DialTimeout("tcp", listener.Addr().String(), 100*time.Millisecond)
+	var timeout net.Error
+	require.ErrorAs(t, err, &timeout)
+	require.True(t, timeout.Timeout())
+	for _, dialed := range waiting {
+		requireAccept(t, listener, dialed)
 	}
-	require.Empty(t, readResponse(stale))
-	// On a slow machine, a new connection can become stale too.
-	for attemptCount := 1; readResponse(dialListener(t, listener)) != "accepted"; attemptCount++ {
-		require.Less(t, attemptCount, 100)
+	time.Sleep(recoveryTime)
+	late := dialListener(t, listener)
+	requireAccept(t, listener, late)
+	for index := range waiting {
+		waiting[index] = dialListener(t, listener)
+	}
+	for _, dialed := range waiting {
+		requireAccept(t, listener, dialed)
 	}
 }
 
-func TestHandshakeRateIsLimitedOnlyUnderOverload(t *testing.T) {
-	const attemptCount = 2 * handshakeBurst
-	for _, testCase := range []struct {
-		load          fixedLoad
-		acceptDelay   time.Duration
-		expectedCount int
-	}{
-		{fixedLoad{}, 0, attemptCount},
-		{fixedLoad{}, lateAcceptDelay, handshakeBurst},
-		{fixedLoad{isOverloaded: true}, 0, handshakeBurst + steadyHandshakeBurst},
-		{fixedLoad{isOverloaded: true, isShedding: true}, 0, steadyHandshakeBurst},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			listener, admittedCount := PaceListener(nil, testCase.load).(pacedListener), 0
-			for range attemptCount {
-				if listener.admitConnection(testCase.acceptDelay) {
-					admittedCount++
-				}
+func TestExcessDialsAreRefusedOnlyWhileCallersTimeOut(t *testing.T) {
+	for _, areCallersTimingOut := range []bool{false, true} {
+		load := new(fakeLoad)
+		listener, waiting := newStandingListener(t, load)
+		load.areCallersTimingOut.Store(areCallersTimingOut)
+		// This count of handshakes has no timeout.
+		listener.handshakes.weight.Add(listener.handshakes.maxWeight)
+		accepted := make(chan net.Conn, 1)
+		go func() {
+			conn, _ := listener.Accept()
+			accepted <- conn
+		}()
+		if areCallersTimingOut {
+			for _, dialed := range waiting {
+				_, err := io.ReadAll(dialed)
+				require.ErrorIs(t, err, syscall.ECONNRESET)
 			}
-			require.Equal(t, testCase.expectedCount, admittedCount, "%+v", testCase)
-			time.Sleep(time.Second / 10)
-			require.True(t, listener.admitConnection(testCase.acceptDelay))
-		})
+			_, err := net.Dial("tcp", listener.Addr().String())
+			require.ErrorIs(t, err, syscall.ECONNREFUSED)
+		}
+		listener.handshakes.weight.Add(-listener.handshakes.maxWeight)
+		listener.handshakes.trackHandshake(0, true).endHandshake()
+		expected := waiting[0]
+		if areCallersTimingOut {
+			require.Eventually(t, func() bool {
+				var err error
+				expected, err = net.Dial("tcp", listener.Addr().String())
+				return err == nil
+			}, time.Minute, time.Millisecond)
+			defer expected.Close()
+		}
+		conn := <-accepted
+		require.Equal(t, expected.LocalAddr().String(), conn.RemoteAddr().String())
+		require.NoError(t, conn.Close())
 	}
+}
+
+func TestAcceptQueueStandsOnlyIfItStaysLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue acceptQueue
+		for _, step := range []struct {
+			length             int
+			isStandingExpected bool
+		}{
+			{1000, false}, {shortQueueLength - 1, false}, {1000, false}, {standingQueueLength - 1, false},
+			{standingQueueLength, true}, {shortQueueLength, true}, {shortQueueLength - 1, true},
+		} {
+			queue.recordLength(step.length)
+			require.Equal(t, step.isStandingExpected, queue.isStanding, "%+v", step)
+			time.Sleep(standingTime)
+		}
+		time.Sleep(recoveryTime)
+		queue.recordLength(0)
+		require.False(t, queue.isStanding)
+	})
 }

@@ -20,7 +20,7 @@ const (
 	// HTTP/1.1 connection carries no further request meanwhile.
 	promptRefusalsPerProcessor = 2000
 	refusalDelay               = 50 * time.Millisecond
-	// maxInputBacklogTime is the time for which an HTTP/2 connection may have unread input while the limiter sheds.
+	// maxInputBacklogTime is the time for which an HTTP/2 connection may have unread input while a class is shed.
 	// The limiter does not see that queue, in which each request would use up its caller's timeout.
 	maxInputBacklogTime = 100 * time.Millisecond
 )
@@ -41,36 +41,36 @@ var (
 	retryAfter = []string{"1"}
 )
 
-// isShedding is false for a patch, because it waits for the other patches of its path.
-func (e *exchange) isShedding() bool {
-	return e.Limiter != nil && e.Limiter.IsShedding() && e.request.Method != http.MethodPatch
+func (o operation) getClass() admission.Class {
+	if o.required == access.Read {
+		return admission.ClassRead
+	}
+	return admission.ClassWrite
 }
 
-// isBacklogged reports whether the request has waited too long in its HTTP/2 connection while the limiter sheds.
-func (e *exchange) isBacklogged() bool {
-	if !e.isShedding() || e.request.ProtoMajor == 1 {
-		return false
+// checkInputBacklog refuses a request that has waited too long in its HTTP/2 connection while its class is shed.
+func (e *exchange) checkInputBacklog(class admission.Class) error {
+	if e.request.ProtoMajor == 1 || e.Limiter == nil || !e.Limiter.IsSheddingClass(class) {
+		return nil
 	}
-	conn := e.getConnection()
-	return conn != nil && conn.getBacklogTime(e.arrivedAt) > maxInputBacklogTime
+	if conn := e.getConnection(); conn == nil || conn.getBacklogTime(e.arrivedAt) <= maxInputBacklogTime {
+		return nil
+	}
+	e.Limiter.RecordRefusal(class)
+	return errShed
 }
 
-// reserveSlot waits for the admission of the request, before it is logged or parsed. It returns no reservation
-// unless the limiter is shedding.
-func (e *exchange) reserveSlot(selected operation) (*admission.Reservation, error) {
-	if !e.isShedding() {
-		return nil, nil //nolint:nilnil // The store then admits each operation itself.
+// reserveSlot waits for the admission of the request, before it is logged or parsed. The store admits each
+// operation of a patch itself, because a patch waits for the others of its path.
+func (e *exchange) reserveSlot(class admission.Class) (err error) {
+	if e.Limiter == nil || e.request.Method == http.MethodPatch {
+		return nil
 	}
-	class := admission.ClassWrite
-	if selected.required == access.Read {
-		class = admission.ClassRead
+	if e.reservation, err = e.Limiter.ReserveSlot(e.request.Context(), class); err != nil {
+		return errShed
 	}
-	reservation, err := e.Limiter.ReserveSlot(e.request.Context(), class)
-	if err != nil {
-		return nil, errShed
-	}
-	e.request = e.request.WithContext(reservation)
-	return reservation, nil
+	e.request = e.request.WithContext(e.reservation)
+	return nil
 }
 
 // prepareRefusal logs or counts a request without a start record, and may delay it. It waits for no sync.

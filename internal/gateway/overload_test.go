@@ -13,39 +13,49 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/admission"
 	"github.com/wayward-custody/sharevault/internal/gateway/gatewaytest"
 	"github.com/wayward-custody/sharevault/internal/tests/clienttest"
 )
 
-// newSheddingHandler returns a handler whose limiter sheds, and has no free slot until one of lastClass is
-// released.
-func newSheddingHandler(t *testing.T, lastClass admission.Class) (*Handler, *gatewaytest.Log) {
+// newSheddingHandler returns a handler whose limiter sheds both classes, and has full windows and queues.
+// freeSlot empties the queues, and frees one slot of a class.
+func newSheddingHandler(t *testing.T) (handler *Handler, log *gatewaytest.Log, freeSlot func(admission.Class)) {
 	t.Helper()
-	limiter, log := admission.NewLimiter(func() time.Duration { return 0 }), &gatewaytest.Log{}
-	canceled, cancel := context.WithCancel(t.Context())
-	cancel()
-	for _, class := range []admission.Class{admission.ClassWrite - lastClass, lastClass} {
-		for err := error(nil); err == nil; {
-			err = limiter.AcquireSlot(canceled, class)
-		}
+	// This congestion holds both windows at their minimum.
+	limiter := admission.NewLimiter(func(admission.Class) time.Duration { return time.Minute })
+	for range 20 {
+		time.Sleep(time.Second / 20)
+		limiter.AreCallersTimingOut()
 	}
-	var waiters sync.WaitGroup
 	waitContext, stopWaiters := context.WithCancel(t.Context())
-	for ; !limiter.IsShedding(); time.Sleep(time.Second / 10) {
-		waiters.Go(func() { assert.Error(t, limiter.AcquireSlot(waitContext, admission.ClassRead)) })
+	t.Cleanup(stopWaiters)
+	isShedding := func() bool {
+		return limiter.IsSheddingClass(admission.ClassRead) && limiter.IsSheddingClass(admission.ClassWrite)
 	}
-	stopWaiters()
-	waiters.Wait()
-	handler := NewHandler(&clienttest.MemoryStore{}, testTokens, log, DefaultMaxInFlightCount)
+	for pause := time.Duration(0); !isShedding(); pause = time.Second / 2 {
+		time.Sleep(pause)
+		for range 8 {
+			go func() { _ = limiter.AcquireSlot(waitContext, admission.ClassRead) }()
+			go func() { _ = limiter.AcquireSlot(waitContext, admission.ClassWrite) }()
+		}
+		synctest.Wait()
+	}
+	log = &gatewaytest.Log{}
+	handler = NewHandler(&clienttest.MemoryStore{}, testTokens, log, DefaultMaxInFlightCount)
 	handler.Limiter = limiter
-	return handler, log
+	return handler, log, func(class admission.Class) {
+		stopWaiters()
+		synctest.Wait()
+		limiter.ReleaseSlot(t.Context(), class)
+	}
 }
 
 func TestShedRequestsAreNeitherParsedNorStartedAndTheirRecordsAreLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const excessCount = 8
-		handler, log := newSheddingHandler(t, admission.ClassWrite)
+		handler, log, freeSlot := newSheddingHandler(t)
 		startedAt := time.Now()
 		var requests sync.WaitGroup
 		for index := range refusalRecordsPerSecond + excessCount {
@@ -66,7 +76,7 @@ func TestShedRequestsAreNeitherParsedNorStartedAndTheirRecordsAreLimited(t *test
 		for _, record := range log.Records {
 			require.Equal(t, "overloaded", record.Outcome)
 		}
-		handler.Limiter.ReleaseSlot(t.Context(), admission.ClassWrite)
+		freeSlot(admission.ClassWrite)
 		require.Equal(t, http.StatusOK, sendRequest(handler, http.MethodPut, dataRoute, `{"data":{}}`).Code)
 		require.EqualValues(t, excessCount, log.Records[refusalRecordsPerSecond].OmittedCount)
 	})
@@ -74,8 +84,8 @@ func TestShedRequestsAreNeitherParsedNorStartedAndTheirRecordsAreLimited(t *test
 
 func TestSlowUploadsAndInvalidRequestsKeepNoSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler, _ := newSheddingHandler(t, admission.ClassWrite)
-		handler.Limiter.ReleaseSlot(t.Context(), admission.ClassWrite)
+		handler, _, freeSlot := newSheddingHandler(t)
+		freeSlot(admission.ClassWrite)
 		bodyReader, bodyWriter := io.Pipe()
 		upload, response := httptest.NewRequest(http.MethodPut, "/v1/"+dataRoute, bodyReader), httptest.NewRecorder()
 		upload.Header.Set("X-Vault-Token", testToken)
@@ -92,7 +102,7 @@ func TestSlowUploadsAndInvalidRequestsKeepNoSlot(t *testing.T) {
 
 func TestRefusalsAboveTheirBudgetAreDelayedOnlyOverHTTP1(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler, _ := newSheddingHandler(t, admission.ClassWrite)
+		handler, _, _ := newSheddingHandler(t)
 		startedAt := time.Now()
 		for range handler.refusals.promptResponses.Burst() {
 			require.Equal(t, http.StatusServiceUnavailable, sendRequest(handler, http.MethodGet, dataRoute, "").Code)
@@ -115,8 +125,8 @@ func sendHTTP2Read(ctx context.Context, handler http.Handler) (status int) {
 
 func TestStandingInputBacklogIsRefusedOnlyWhileShedding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler, _ := newSheddingHandler(t, admission.ClassRead)
-		handler.Limiter.ReleaseSlot(t.Context(), admission.ClassRead)
+		handler, _, freeSlot := newSheddingHandler(t)
+		freeSlot(admission.ClassRead)
 		conn := new(trackedConnection)
 		ctx := attachConnection(t.Context(), conn)
 		// readInput takes a whole buffer twice in maxInputBacklogTime.
@@ -140,4 +150,52 @@ func TestStandingInputBacklogIsRefusedOnlyWhileShedding(t *testing.T) {
 		readInput(40)
 		require.Equal(t, http.StatusNotFound, sendHTTP2Read(ctx, handler), "the shedding has ended")
 	})
+}
+
+// unsettledClient is a [Client] whose puts are indeterminate until settled is closed.
+type unsettledClient struct {
+	Store
+	settled chan struct{}
+}
+
+func (unsettledClient) Put(context.Context, string, []byte) (client.Metadata, error) {
+	return client.Metadata{}, client.ErrIndeterminate
+}
+
+func (c unsettledClient) SettleWrite(context.Context, error) (client.Metadata, error) {
+	<-c.settled
+	return client.Metadata{Version: 1}, nil
+}
+
+func TestUnsettledWriteKeepsItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, _, freeSlot := newSheddingHandler(t)
+		freeSlot(admission.ClassWrite)
+		vault := unsettledClient{handler.store, make(chan struct{})}
+		handler.store = NewSettlingStore(t.Context(), admittingClient{vault, handler.Limiter})
+		statuses := make(chan int, 1)
+		go func() { statuses <- sendRequest(handler, http.MethodPut, dataRoute, `{"data":{}}`).Code }()
+		synctest.Wait()
+		next := make(chan error, 1)
+		go func() { next <- handler.Limiter.AcquireSlot(t.Context(), admission.ClassWrite) }()
+		synctest.Wait()
+		require.Empty(t, next)
+		close(vault.settled)
+		require.Equal(t, http.StatusOK, <-statuses)
+		require.NoError(t, <-next)
+	})
+}
+
+// admittingClient takes a slot for each put, as [client.Client] does.
+type admittingClient struct {
+	Client
+	limiter *admission.Limiter
+}
+
+func (c admittingClient) Put(ctx context.Context, path string, value []byte) (client.Metadata, error) {
+	if err := c.limiter.AcquireSlot(ctx, admission.ClassWrite); err != nil {
+		return client.Metadata{}, err
+	}
+	defer c.limiter.ReleaseSlot(ctx, admission.ClassWrite)
+	return c.Client.Put(ctx, path, value)
 }

@@ -68,7 +68,12 @@ func (e *exchange) runWithSlot(pool *slotPool, serve func() error) error {
 	return serve()
 }
 
+// releaseWorkSlot also releases the limiter's slot, so that a caller that reads slowly holds neither.
 func (e *exchange) releaseWorkSlot() {
+	if e.reservation != nil {
+		e.reservation.ReleaseSlot()
+		e.reservation = nil
+	}
 	if e.workSlots != nil {
 		e.workSlots.workCount.Add(-1)
 		e.workSlots = nil

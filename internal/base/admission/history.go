@@ -1,105 +1,81 @@
 package admission
 
-import (
-	"math/bits"
-	"time"
-)
+import "time"
 
+// A class is shed once its queue reaches maxQueueingTime or maxQueueLength. Either of these shows sooner that its
+// callers do not slow down:
+//   - An operation has waited for minGrowthWait, and the backlog has grown by a tenth, and by minGrowth, in each of two
+//     consecutive periods. The workers of a closed loop start sooner, and then add nothing.
+//   - An operation has waited for maxSheddingWait, and callers have abandoned minAbandonmentCount in those periods.
 const (
-	intervalLength = 50 * time.Millisecond
-	// The throughput is the highest of any windowIntervalCount consecutive intervals among the
-	// last intervalCount, so a pause of the process or of the cluster does not lower it.
-	intervalCount       = 128
-	windowIntervalCount = 10
-	windowLength        = windowIntervalCount * intervalLength
-	// A peak backlog that is not reached for peakLifetime is replaced by the current one.
-	peakLifetime = 2 * time.Second
+	maxQueueingTime     = 3 * time.Second
+	maxQueueLength      = 1 << 13
+	minGrowthWait       = time.Second
+	growthDivisor       = 10
+	minGrowth           = 8
+	minAbandonmentCount = 8
+	// Shedding ends sheddingTime after the last refusal. Until then, no operation waits for longer than maxSheddingWait.
+	sheddingTime    = time.Second
+	maxSheddingWait = 500 * time.Millisecond
+
+	intervalLength      = 50 * time.Millisecond
+	periodIntervalCount = 8
+	intervalCount       = 2*periodIntervalCount + 1
 )
 
-// intervalCounts describes the operations that ended in one interval.
-type intervalCounts struct {
-	completionCounts [classCount]int
-	// abandonmentCount counts the operations whose contexts ended first.
-	abandonmentCount int
+type interval struct {
+	// backlog counts the operations that ran or waited at the start.
+	backlog int
+	// abandonmentCount counts the operations whose contexts ended before they did, and completionCount the others.
+	abandonmentCount, completionCount int
 }
 
-func (c *intervalCounts) addCounts(other intervalCounts, sign int) {
-	for class, count := range other.completionCounts {
-		c.completionCounts[class] += sign * count
-	}
-	c.abandonmentCount += sign * other.abandonmentCount
-}
-
-func (c *intervalCounts) sumCompletions() (count, cost int) {
-	for class, classTotal := range c.completionCounts {
-		count, cost = count+classTotal, cost+classTotal*classCosts[class]
-	}
-	return count, cost
-}
-
-// loadHistory describes the recent throughput, and the backlog: the operations that run or wait.
+// loadHistory describes the behaviour of the callers in the last intervalCount intervals.
 type loadHistory struct {
 	// intervals is a ring, in which the current interval has the index intervalNumber % intervalCount.
-	intervals      [intervalCount]intervalCounts
+	intervals      [intervalCount]interval
 	intervalNumber int64
-	// latestWindow sums the complete intervals of the latest window. peakWindow is the window whose
-	// completions have the highest cost, peakWindowCost.
-	latestWindow, peakWindow intervalCounts
-	peakWindowCost           int
-
-	peakBacklog   int
-	peakReachedAt time.Duration
-	// Bit i of growthMask is set if the backlog exceeded peakBacklog i intervals ago.
-	growthMask uint64
 }
 
-// advanceTime reports whether now is in a new interval.
-func (h *loadHistory) advanceTime(now time.Duration) bool {
+// advanceTime returns the number of intervals that have ended. backlog must not have changed since the last call.
+func (h *loadHistory) advanceTime(now time.Duration, backlog int) int64 {
 	elapsedCount := int64(now/intervalLength) - h.intervalNumber
-	if elapsedCount <= 0 {
-		return false
-	}
 	h.intervalNumber += elapsedCount
-	h.growthMask <<= elapsedCount
 	for age := range int(min(elapsedCount, intervalCount)) {
-		*h.getInterval(age) = intervalCounts{}
+		*h.getInterval(age) = interval{backlog: backlog}
 	}
-	h.latestWindow, h.peakWindow, h.peakWindowCost = intervalCounts{}, intervalCounts{}, 0
-	for age := intervalCount - 1; age > 0; age-- {
-		h.latestWindow.addCounts(*h.getInterval(age), 1)
-		if expiredAge := age + windowIntervalCount; expiredAge < intervalCount {
-			h.latestWindow.addCounts(*h.getInterval(expiredAge), -1)
-		}
-		if _, cost := h.latestWindow.sumCompletions(); cost > h.peakWindowCost {
-			h.peakWindow, h.peakWindowCost = h.latestWindow, cost
-		}
-	}
-	return true
+	return elapsedCount
 }
 
 // getInterval returns the interval that precedes the current one by age, which is below intervalCount.
-func (h *loadHistory) getInterval(age int) *intervalCounts {
+func (h *loadHistory) getInterval(age int) *interval {
 	return &h.intervals[(h.intervalNumber+intervalCount-int64(age))%intervalCount]
 }
 
-// addBacklog records the backlog at an arrival.
-func (h *loadHistory) addBacklog(now time.Duration, backlog int) {
-	if backlog > h.peakBacklog {
-		h.growthMask |= 1
-	}
-	if backlog >= h.peakBacklog || now-h.peakReachedAt > peakLifetime {
-		h.peakBacklog, h.peakReachedAt = backlog, now
+func (h *loadHistory) addOutcome(isAbandoned bool) {
+	if isAbandoned {
+		h.getInterval(0).abandonmentCount++
+	} else {
+		h.getInterval(0).completionCount++
 	}
 }
 
-// hasGrownFor reports whether the backlog has set a peak in this interval, and in two thirds of those
-// in the last period.
-func (h *loadHistory) hasGrownFor(period time.Duration) bool {
-	count := int(period / intervalLength)
-	return h.growthMask&1 != 0 && 3*bits.OnesCount64(h.growthMask&(1<<count-1)) >= 2*count
+func (h *loadHistory) sumOutcomes() (completionCount, abandonmentCount int) {
+	for _, counts := range h.intervals {
+		completionCount, abandonmentCount = completionCount+counts.completionCount, abandonmentCount+counts.abandonmentCount
+	}
+	return completionCount, abandonmentCount
 }
 
-// estimateCost returns the cost of the operations that complete in period.
-func (h *loadHistory) estimateCost(period time.Duration) int {
-	return int(time.Duration(h.peakWindowCost) * period / windowLength)
+func (h *loadHistory) requiresShedding(longestWait time.Duration, queueLength int) bool {
+	_, abandonmentCount := h.sumOutcomes()
+	return longestWait >= maxQueueingTime || queueLength >= maxQueueLength ||
+		longestWait >= minGrowthWait && h.hasGrownUntil(0) && h.hasGrownUntil(periodIntervalCount) ||
+		longestWait >= maxSheddingWait && abandonmentCount >= minAbandonmentCount
+}
+
+// hasGrownUntil reports whether the backlog grew in the period that ended age intervals ago.
+func (h *loadHistory) hasGrownUntil(age int) bool {
+	before := h.getInterval(age + periodIntervalCount).backlog
+	return h.getInterval(age).backlog >= before+max(before/growthDivisor, minGrowth)
 }

@@ -10,8 +10,8 @@ import (
 
 func TestLimiterIsIdleUpToMaxIdleOperationCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const historyLength = intervalCount * intervalLength
-		limiter := NewLimiter(func() time.Duration { return 0 })
+		const historyLength = idleDelay
+		limiter := NewLimiter(getNoCongestion)
 		for _, operationCount := range []int{0, maxIdleOperationCount, maxIdleOperationCount + 1} {
 			isIdleExpected := operationCount <= maxIdleOperationCount
 			for range operationCount {

@@ -22,7 +22,9 @@ const (
 	roundTrip   = 100 * time.Millisecond
 )
 
-func (c *cluster) getCongestion() time.Duration {
+func getNoCongestion(Class) time.Duration { return 0 }
+
+func (c *cluster) getCongestion(Class) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return max(time.Until(c.idleAt), 0)
@@ -51,7 +53,7 @@ func offerLoad(t *testing.T, serviceTime, interval, warmup time.Duration) (serve
 			if err == nil {
 				server.runOperation()
 				limiter.ReleaseSlot(t.Context(), ClassRead)
-			} else if time.Since(startedAt) > 0 {
+			} else if elapsed >= warmup && time.Since(startedAt) > 0 {
 				t.Errorf("a refusal took %s, expected no wait", time.Since(startedAt))
 			}
 			mutex.Lock()
@@ -134,8 +136,8 @@ func TestClosedLoopIsSlowedButNeverRefused(t *testing.T) {
 
 func TestFullLimiterHonorsDeadlinesAndExemptions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(func() time.Duration { return 0 })
-		for range maxLimit {
+		limiter := NewLimiter(getNoCongestion)
+		for range maxWindow {
 			if err := limiter.AcquireSlot(t.Context(), ClassRead); err != nil {
 				t.Fatal(err)
 			}
@@ -147,7 +149,7 @@ func TestFullLimiterHonorsDeadlinesAndExemptions(t *testing.T) {
 		}
 		var isAdmitted atomic.Bool
 		go func() { isAdmitted.Store(limiter.AcquireSlot(t.Context(), ClassRead) == nil) }()
-		time.Sleep(maxQueueingTime)
+		time.Sleep(maxQueueingTime - 2*intervalLength)
 		if err := limiter.AcquireSlot(WithExemption(t.Context()), ClassRead); err != nil {
 			t.Fatalf("exempt AcquireSlot = %v, expected nil", err)
 		}

@@ -1,22 +1,18 @@
 package admission
 
-import (
-	"context"
-	"sync/atomic"
-)
+import "context"
 
 type reservationKey struct{}
 
-// Reservation is a context that holds a slot for the first operation of its class. A server takes it before it
-// parses and logs a request, so that a refusal costs neither.
+// Reservation is a context that holds one slot for all of its operations, which must run one at a time. A server takes it
+// before it parses and logs a request, so that a refusal costs neither, and a request is refused only before its start.
 type Reservation struct {
 	context.Context
 	limiter *Limiter
 	class   Class
-	isUsed  atomic.Bool
 }
 
-// ReserveSlot waits like [Limiter.AcquireSlot]. The caller must call [Reservation.ReleaseUnused].
+// ReserveSlot waits like [Limiter.AcquireSlot]. The caller must call [Reservation.ReleaseSlot] once.
 func (l *Limiter) ReserveSlot(ctx context.Context, class Class) (*Reservation, error) {
 	if ctx.Err() != nil {
 		return nil, ErrOverloaded
@@ -30,22 +26,12 @@ func (l *Limiter) ReserveSlot(ctx context.Context, class Class) (*Reservation, e
 // Value implements [context.Context].
 func (r *Reservation) Value(key any) any {
 	if key == (reservationKey{}) {
-		return r
+		return r.limiter
 	}
 	return r.Context.Value(key)
 }
 
-// ReleaseUnused frees the slot, unless an operation has taken it.
-func (r *Reservation) ReleaseUnused() {
-	if !r.isUsed.Swap(true) {
-		r.limiter.mutex.Lock()
-		defer r.limiter.mutex.Unlock()
-		r.limiter.freeSlot(r.class)
-	}
-}
+// ReleaseSlot ends the reservation.
+func (r *Reservation) ReleaseSlot() { r.limiter.ReleaseSlot(r.Context, r.class) }
 
-// takeReservation reports whether ctx has passed a slot of class to the caller.
-func (l *Limiter) takeReservation(ctx context.Context, class Class) bool {
-	r, isReserved := ctx.Value(reservationKey{}).(*Reservation)
-	return isReserved && r.limiter == l && r.class == class && !r.isUsed.Swap(true)
-}
+func (l *Limiter) hasReservation(ctx context.Context) bool { return ctx.Value(reservationKey{}) == l }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,9 +15,10 @@ import (
 
 // secondCounts holds the outcomes of the attempts that ended in one second.
 type secondCounts struct {
-	servedCounts               [classCount]int
-	refusedCount, timeoutCount int
-	maxWaits                   [classCount]time.Duration
+	servedCounts  [classCount]int
+	refusedCounts [classCount]int
+	timeoutCount  int
+	maxWaits      [classCount]time.Duration
 }
 
 // scenario offers operations with Poisson arrivals to a [cluster]. Callers have a timeout, and retry twice.
@@ -24,6 +26,8 @@ type scenario struct {
 	serviceTime time.Duration
 	// writeFraction of the operations have 3 rounds, and cost as much as 6 reads.
 	writeFraction float64
+	// hasNoRetries gives each operation one attempt.
+	hasNoRetries bool
 	// loadFactors has the offered load of each second, as a multiple of the capacity.
 	loadFactors []float64
 	// getRouteDelay, if not nil, returns a delay of each round that is not congestion.
@@ -53,7 +57,7 @@ func (s *scenario) runScenario(t *testing.T) {
 				class = ClassWrite
 			}
 			operations.Go(func() {
-				for attemptCount := 1; !s.runAttempt(t.Context(), class) && attemptCount < 3; attemptCount++ {
+				for attemptCount := 1; !s.runAttempt(t.Context(), class) && attemptCount < 3 && !s.hasNoRetries; attemptCount++ {
 					time.Sleep(backoff)
 				}
 			})
@@ -87,7 +91,7 @@ func (s *scenario) runAttempt(parent context.Context, class Class) (isServed boo
 	case ctx.Err() != nil:
 		counts.timeoutCount++
 	case err != nil:
-		counts.refusedCount++
+		counts.refusedCounts[class]++
 	default:
 		counts.servedCounts[class]++
 	}
@@ -114,12 +118,33 @@ func TestOverloadWithRetriesIsServedAtCapacityAndEnds(t *testing.T) {
 					readCount, writeCount = readCount+counts.servedCounts[ClassRead], writeCount+counts.servedCounts[ClassWrite]
 				}
 				require.GreaterOrEqual(t, time.Duration(readCount+6*writeCount)*serviceTime, 4*time.Second*9/10)
-				require.Greater(t, float64(writeCount), 4*s.getCapacity()*s.writeFraction/3, "reads displace the writes")
+				require.Positive(t, writeCount, "reads displace all writes")
 				for _, counts := range s.seconds[13:] {
 					require.Equal(t, secondCounts{servedCounts: counts.servedCounts}, counts, "3 s after the overload")
 				}
 			})
 		}
+	}
+}
+
+func TestOverloadRefusesOnlyWritesAndGivesThemWhatReadsLeave(t *testing.T) {
+	const serviceTime, secondCount, onsetSecondCount = time.Millisecond, 40, 8
+	for _, factor := range []float64{1.2, 1.5, 2} {
+		t.Run(fmt.Sprint(factor), func(t *testing.T) {
+			s := &scenario{serviceTime: serviceTime, writeFraction: 1.0 / 6, hasNoRetries: true}
+			s.loadFactors = slices.Repeat([]float64{factor}, secondCount)
+			s.runScenario(t)
+			var workTime time.Duration
+			for second, counts := range s.seconds[:secondCount] {
+				require.Zero(t, counts.refusedCounts[ClassRead], "second %d", second)
+				if second >= onsetSecondCount {
+					require.Zero(t, counts.timeoutCount, "second %d", second)
+					require.Less(t, counts.maxWaits[ClassRead], intervalLength, "second %d", second)
+					workTime += time.Duration(counts.servedCounts[ClassRead]+6*counts.servedCounts[ClassWrite]) * serviceTime
+				}
+			}
+			require.Greater(t, workTime, (secondCount-onsetSecondCount)*time.Second*97/100)
+		})
 	}
 }
 
@@ -139,14 +164,14 @@ func TestLongerRoutesCauseNoWaitBelowCapacity(t *testing.T) {
 
 func TestReadsDoNotWaitBehindWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(func() time.Duration { return 0 })
-		for range maxLimit / classCosts[ClassWrite] {
+		limiter := NewLimiter(getNoCongestion)
+		for range maxWindow {
 			require.NoError(t, limiter.AcquireSlot(t.Context(), ClassWrite))
 		}
 		go func() { _ = limiter.AcquireSlot(t.Context(), ClassWrite) }()
 		synctest.Wait()
 		require.True(t, limiter.IsOverloaded())
-		for range maxLimit / 2 { // A wait would be a deadlock.
+		for range maxWindow { // A wait would be a deadlock.
 			require.NoError(t, limiter.AcquireSlot(t.Context(), ClassRead))
 		}
 	})

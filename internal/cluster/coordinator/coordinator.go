@@ -65,12 +65,13 @@ type Coordinator struct {
 	nodes       [][placement.GroupSize]nodeHint
 	routes      [placement.MaxGroupCount]baseRoundTrip
 	// lastTimestamp is the state of the hybrid logical clock.
-	lastTimestamp         atomic.Uint64
-	readDelay, writeDelay quantile.Tracker
-	readTimes, voteTimes  *replytime.Tracker
-	readBudget            register.ReadBudget
-	births                birthReports
-	suspension            suspensionHint
+	lastTimestamp                     atomic.Uint64
+	readDelay, writeDelay             quantile.Tracker
+	readTimes, voteTimes              *replytime.Tracker
+	medianReadDelay, medianWriteDelay medianDelay
+	readBudget                        register.ReadBudget
+	births                            birthReports
+	suspension                        suspensionHint
 }
 
 // nodeHint records recent refusals. Times are relative to Coordinator.startedAt.
@@ -113,6 +114,7 @@ func NewWithOptions(options Options) *Coordinator {
 		readTimes: replytime.NewTracker(readMargin), voteTimes: replytime.NewTracker(voteMargin),
 		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
 	}
+	c.medianReadDelay.median.Options, c.medianWriteDelay.median.Options = medianDelayOptions, medianDelayOptions
 	c.delegate, c.suspension.surveySlot = newDelegate(c), timing.NewSemaphore(1)
 	return c
 }

@@ -53,6 +53,39 @@ func (l *Listener) AcceptTCP() (*net.TCPConn, error) {
 	}
 }
 
+// MaxBacklog is the argument of [Listener.SetBacklog] that selects the system's limit.
+const MaxBacklog = 1<<16 - 1
+
+// SetBacklog limits the connections that wait for an accept. The kernel ignores further dials, which their
+// senders repeat after a second. It has an effect only on Linux.
+func (l *Listener) SetBacklog(connectionCount int) {
+	l.controlSocket(func(descriptor uintptr) { setBacklog(descriptor, connectionCount) })
+}
+
+// GetQueueLength returns the number of connections that wait for an accept, or 0 if it is unknown.
+func (l *Listener) GetQueueLength() (connectionCount int) {
+	l.controlSocket(func(descriptor uintptr) { connectionCount = getAcceptQueueLength(descriptor) })
+	return connectionCount
+}
+
+// RefuseDialsDuring runs wait. On Linux, the kernel meanwhile refuses each dial, and resets the connections that
+// wait for an accept. The listener then has the backlog connectionCount. No accept may run at the same time.
+// After an error, the listener accepts nothing more.
+func (l *Listener) RefuseDialsDuring(wait func(), connectionCount int) (err error) {
+	resume := func(uintptr, int) error { return nil }
+	l.controlSocket(func(descriptor uintptr) { resume = pauseListening(descriptor) })
+	wait()
+	l.controlSocket(func(descriptor uintptr) { err = resume(descriptor, connectionCount) })
+	return err
+}
+
+// controlSocket does not call control after Close.
+func (l *Listener) controlSocket(control func(descriptor uintptr)) {
+	if rawConn, err := l.listener.SyscallConn(); err == nil {
+		_ = rawConn.Control(control)
+	}
+}
+
 // Accept implements [net.Listener] with [Listener.AcceptTCP].
 func (l *Listener) Accept() (net.Conn, error) {
 	conn, err := l.AcceptTCP()

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fillWindow starts handshakes until window is closed.
+func fillWindow(window *handshakeWindow, roundTripTime time.Duration) (started []*handshake) {
+	for window.isOpen() {
+		started = append(started, window.trackHandshake(roundTripTime, true))
+	}
+	return started
+}
+
+func TestHandshakeCountsUntilTheCallerAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := newHandshakeWindow(2)
+		started := fillWindow(window, 0)
+		require.Len(t, started, 2*handshakesPerProcessor)
+		started[0].recordRead()
+		started[0].recordWrite()
+		require.False(t, window.isOpen())
+		started[0].recordRead()
+		require.True(t, window.isOpen())
+		started[0].recordRead()
+		started[0].endHandshake()
+		require.Len(t, fillWindow(window, 0), 1)
+	})
+}
+
+func TestUnansweredHandshakesStopCounting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, startedAt := newHandshakeWindow(1), time.Now()
+		fillWindow(window, 0)
+		window.waitUntilOpen()
+		require.Equal(t, maxHandshakeTime, time.Since(startedAt))
+	})
+}
+
+func TestSilentConnectionsCountOnlyFromTheirFirstByte(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := newHandshakeWindow(1)
+		var silent []*handshake
+		for range handshakesPerProcessor {
+			silent = append(silent, window.trackHandshake(0, false))
+		}
+		for _, h := range silent {
+			require.True(t, window.isOpen())
+			h.recordRead()
+		}
+		require.False(t, window.isOpen())
+	})
+}
+
+func TestDistantCallersGetAThousandHandshakesASecondFromEachProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, roundTripTime := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 300 * time.Millisecond} {
+			concurrentCount := len(fillWindow(newHandshakeWindow(1), roundTripTime))
+			require.Greater(t, float64(concurrentCount)/roundTripTime.Seconds(), 1000.0, "round trip of %v", roundTripTime)
+		}
+	})
+}
