@@ -13,8 +13,10 @@ const (
 	// backgroundInterval applies to all other members.
 	backgroundInterval = 3 * time.Second
 	probeInterval      = 75 * time.Millisecond
-	probeTimeout       = 400 * time.Millisecond
-	disconnectTimeout  = 40 * time.Millisecond
+	// probeTimeout is the longest with which a silent crash leads to a new epoch within 1 s. To exclude
+	// a member that is only paused takes two rekeys, which wait for each pause of the other members.
+	probeTimeout      = 600 * time.Millisecond
+	disconnectTimeout = 40 * time.Millisecond
 )
 
 // A member that fails more than toleratedFailureCount times, each within

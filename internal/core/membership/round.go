@@ -55,9 +55,19 @@ func (m *Machine) isRoundCurrent() bool {
 	return true
 }
 
+// getIsolatedMembers returns the lives of the round that report that they no longer hear any other member.
+func (m *Machine) getIsolatedMembers() (members placement.MemberSet) {
+	for member := range (m.round.proposal.Members &^ m.component).All() {
+		if h := &m.peers[member].heartbeat; h.life == m.round.proposal.Lives[member] && h.accepted.Count() == 1 {
+			members = members.Add(member)
+		}
+	}
+	return members
+}
+
 func (m *Machine) getProposalTime() time.Duration {
 	// A member that is heard but not in the component is usually about to join.
-	mayGrow := m.round == nil || m.component&^m.round.proposal.Members != 0 || m.getAccepted() != m.component
+	mayGrow := m.round == nil || m.component&^m.round.proposal.Members != 0 || m.getAccepted()&^m.getIsolatedMembers() != m.component
 	proposalTime := m.componentChangedAt
 	if m.component.Count() < placement.MinActiveMemberCount {
 		proposalTime += inactiveDelay

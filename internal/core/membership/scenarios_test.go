@@ -111,6 +111,21 @@ func TestHostPauseCausesNoEpochChange(t *testing.T) {
 	s.requireNoNewEpoch(30 * time.Second)
 }
 
+// A rekey waits for each pause of its members, and the group takes no write meanwhile.
+func TestStarvedMembersCauseNoEpochChange(t *testing.T) {
+	const starvedCount, pause = 4, 800 * time.Millisecond
+	for seed := range uint64(8) {
+		s := newStartedSimulator(t, seed)
+		for member := range starvedCount {
+			start, period := s.drawDuration(time.Second), time.Second+s.drawDuration(300*time.Millisecond)
+			for at := start; at < 12*time.Second; at += period {
+				s.scheduleEvent(at, func() { s.nodes[member].pausedUntil = s.now + pause })
+			}
+		}
+		s.requireNoNewEpoch(15 * time.Second)
+	}
+}
+
 func TestFalseDisconnectCausesNoEpochChange(t *testing.T) {
 	s := newStartedSimulator(t, 0)
 	s.nodes[3].input.Disconnected = placement.AllMembers
