@@ -10,8 +10,9 @@ import (
 
 const (
 	// maxParkingTime is how long a request waits for the next epoch. A rekey
-	// usually takes a few milliseconds; refusing would send writes to spares.
-	maxParkingTime = 500 * time.Millisecond
+	// usually takes a few milliseconds, but waits for each pause of a starved member. A refusal
+	// hands off the stripe, so it comes only shortly before the writer's own timeout of 3 s.
+	maxParkingTime = 2500 * time.Millisecond
 	maxParkedCount = 4096
 )
 

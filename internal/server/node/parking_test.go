@@ -2,13 +2,27 @@ package node
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
 )
+
+func TestParkingOutlastsARekeyWithStarvedMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		parked := parkedRequests{runtime: timing.System}
+		var isServed atomic.Bool
+		parked.serveOrPark(func() bool { return false }, func() { isServed.Store(true) })
+		time.Sleep(2 * time.Second)
+		require.False(t, isServed.Load())
+		parked.releaseRequests()
+		require.True(t, isServed.Load())
+	})
+}
 
 func TestFullParkingQueueKeepsTheOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
