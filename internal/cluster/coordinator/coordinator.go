@@ -70,6 +70,7 @@ type Coordinator struct {
 	readTimes, voteTimes              *replytime.Tracker
 	medianReadDelay, medianWriteDelay medianDelay
 	readBudget                        register.ReadBudget
+	spareBudget                       register.SpareBudget
 	births                            birthReports
 	suspension                        suspensionHint
 }
@@ -187,6 +188,7 @@ func (c *Coordinator) GetReadCounts() register.ReadCounts { return c.readBudget.
 func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(register.Environment, *placement.Map) *register.Writer) register.WriterResult {
 	c.follower.AwaitFirstPull(ctx)
 	c.prepareBallot(ctx, path)
+	c.spareBudget.AdvanceTime(time.Duration(c.getUptime()))
 	execution := c.newExecution(false)
 	writer := newWriter(execution, execution.useMap(path))
 	execution.applyCallerCheck(ctx, writer)

@@ -21,13 +21,18 @@ const unlimitedTime = 1000 * time.Hour
 
 // dispersal stores the 28 items of one write. It sends each node at most one
 // slot, and each site at most one stripe.
+//
+// A member that has not failed loses its slot only if it delays the write by more than
+// acceptedDelay, or is suspected while the [SpareBudget] lasts.
 type dispersal struct {
 	environment Environment
 	clusterMap  *placement.Map
 	layout      *placement.Layout
 	sendItem    func(node placement.NodeID, stripe int, slot sharing.Slot)
-	// timeLimit is the reply time above which a member delays the write.
-	timeLimit time.Duration
+	// farthestRoundTrip is that of the primary groups, and usualDelay the delay that any member may have.
+	farthestRoundTrip, usualDelay time.Duration
+	// acceptedDelay is minAvoidedDelay while the spare budget lasts, and otherwise maxStoreDelay.
+	acceptedDelay time.Duration
 	// waitsForLateHomes makes every available member count as prompt.
 	waitsForLateHomes bool
 	// attempts starts with the primary group of each stripe.
@@ -64,15 +69,15 @@ type stripeAttempt struct {
 }
 
 func (d *dispersal) startStores() {
+	d.environment.GetSpareBudget().addPut()
+	d.updateAcceptedDelay()
 	paces, loadDelay := d.measurePrimaries()
+	d.usualDelay = max(d.environment.GetTolerance(), loadDelay)
 	for stripe, group := range d.layout.Primaries {
 		d.attempts = append(d.attempts, &stripeAttempt{stripe: stripe, group: group, positions: d.layout.Positions[stripe]})
 		if paces[stripe].canHoldStripe() {
-			d.timeLimit = max(d.timeLimit, paces[stripe].roundTrip+max(d.environment.GetTolerance(), loadDelay))
+			d.farthestRoundTrip = max(d.farthestRoundTrip, paces[stripe].roundTrip)
 		}
-	}
-	if d.waitsForLateHomes {
-		d.timeLimit = unlimitedTime
 	}
 	// Slow groups come last, so that their optional handoffs take no site from a required one.
 	var slowAttempts []*stripeAttempt
@@ -91,6 +96,7 @@ func (d *dispersal) startStores() {
 	for _, attempt := range slowAttempts {
 		if pace := paces[attempt.stripe]; d.handOffWithin(attempt, pace.getStripeTime()-minHandoffGain) {
 			attempt.isSkipped, d.hasReplacedLateHome = true, true
+			d.chargeItems(placement.SlotsPerStripe)
 		} else {
 			attempt.isSlow = true
 			d.startAttempt(attempt, pace)
@@ -99,10 +105,48 @@ func (d *dispersal) startStores() {
 	}
 }
 
+func (d *dispersal) updateAcceptedDelay() {
+	if d.acceptedDelay = minAvoidedDelay; d.environment.GetSpareBudget().isExhausted() {
+		d.acceptedDelay = maxStoreDelay
+	}
+}
+
+func (d *dispersal) hasBudget() bool { return d.acceptedDelay < maxStoreDelay }
+
+// chargeItems records that itemCount items avoid members that have not failed. Without budget, only
+// members beyond maxStoreDelay are avoided, and those count as failed.
+func (d *dispersal) chargeItems(itemCount int) {
+	if d.hasBudget() {
+		d.environment.GetSpareBudget().chargeItems(itemCount)
+	}
+}
+
+// getTimeLimit returns the reply time above which the write avoids a member.
+func (d *dispersal) getTimeLimit() time.Duration {
+	if d.waitsForLateHomes {
+		return unlimitedTime
+	}
+	return d.farthestRoundTrip + max(d.usualDelay, d.acceptedDelay)
+}
+
+// measureGroup returns the pace of group. Without budget, its paused members count as available.
+func (d *dispersal) measureGroup(group placement.GroupID) *groupPace {
+	pace := measurePace(d.environment, group)
+	if !d.hasBudget() {
+		pace.available |= pace.getPausedMembers()
+	}
+	return pace
+}
+
+// getLiveMembers returns the members of pace that may still store an item of a.
+func (a *stripeAttempt) getLiveMembers(pace *groupPace) placement.MemberSet {
+	return (pace.available | pace.getPausedMembers()) &^ a.failed
+}
+
 // measurePrimaries returns the pace of each primary group, and the delay that general load explains.
 func (d *dispersal) measurePrimaries() (paces [placement.StripeCount]*groupPace, loadDelay time.Duration) {
 	for stripe, group := range d.layout.Primaries {
-		paces[stripe] = measurePace(d.environment, group)
+		paces[stripe] = d.measureGroup(group)
 	}
 	return paces, measureLoadDelay(&paces)
 }
@@ -111,7 +155,7 @@ func (d *dispersal) measurePrimaries() (paces [placement.StripeCount]*groupPace,
 // other groups. If they are slow too, the cause is probably this client, or overload.
 func (d *dispersal) isSlowGroup(paces *[placement.StripeCount]*groupPace, stripe int) bool {
 	slow := paces[stripe]
-	if slow.getPromptMembers(d.timeLimit+minHandoffGain).Count() >= slow.getRetainedCount() || !slow.canHoldStripe() {
+	if slow.getPromptMembers(d.getTimeLimit()+minHandoffGain).Count() >= slow.getRetainedCount() || !slow.canHoldStripe() {
 		return false
 	}
 	fasterCount := 0
@@ -128,7 +172,7 @@ func (d *dispersal) startAttempt(attempt *stripeAttempt, pace *groupPace) {
 		d.handOff(attempt)
 		return
 	}
-	preferred := pace.getPreferredMembers(d.timeLimit)
+	preferred := pace.getPreferredMembers(d.getTimeLimit())
 	for slot := range sharing.Slot(placement.SlotsPerStripe) {
 		if home := attempt.positions[slot]; preferred.Contains(home) {
 			d.sendSlot(attempt, slot, home)
@@ -148,11 +192,14 @@ func (d *dispersal) sendSlot(attempt *stripeAttempt, slot sharing.Slot, member p
 func (d *dispersal) sendToSpare(attempt *stripeAttempt, slot sharing.Slot, pace *groupPace) {
 	home := attempt.positions[slot]
 	isHomeLate := pace.available.Contains(home) && (pace.states[home].IsLate() || attempt.pending.Contains(home))
-	for _, candidates := range [...]placement.MemberSet{pace.getPreferredMembers(d.timeLimit), pace.available} {
+	for _, candidates := range [...]placement.MemberSet{pace.getPreferredMembers(d.getTimeLimit()), pace.available} {
 		for spare, member := range attempt.positions[placement.SlotsPerStripe:] {
 			if attempt.spares[spare] == 0 && candidates.Contains(member) {
 				attempt.spares[spare] = attempt.spares[spare].Add(slot)
 				d.hasReplacedLateHome = d.hasReplacedLateHome || isHomeLate
+				if attempt.getLiveMembers(pace).Contains(home) {
+					d.chargeItems(1)
+				}
 				d.sendSlot(attempt, slot, member)
 				return
 			}
@@ -172,9 +219,12 @@ func (d *dispersal) handOff(exhausted *stripeAttempt) {
 		return
 	}
 	exhausted.isExhausted = true
+	if exhausted.getLiveMembers(d.measureGroup(exhausted.group)).Count() >= placement.SlotsPerStripe {
+		d.chargeItems(placement.SlotsPerStripe)
+	}
 	if primary := d.attempts[exhausted.stripe]; !d.handOffWithin(exhausted, unlimitedTime) && primary.isSkipped {
 		primary.isSkipped, primary.isExhausted = false, false
-		d.startAttempt(primary, measurePace(d.environment, primary.group))
+		d.startAttempt(primary, d.measureGroup(primary.group))
 	}
 }
 
@@ -195,7 +245,7 @@ func (d *dispersal) hasGroupFailed(attempt *stripeAttempt) bool {
 	if !attempt.isExhausted && !attempt.isSlow {
 		return false
 	}
-	pace := measurePace(d.environment, attempt.group)
+	pace := d.measureGroup(attempt.group)
 	working := pace.available &^ attempt.failed
 	if d.environment.GetElapsedTime()-slices.Min(attempt.sentAt[:]) > maxStoreDelay {
 		working &^= attempt.pending
@@ -229,10 +279,10 @@ func (d *dispersal) handOffWithin(exhausted *stripeAttempt, maxTime time.Duratio
 		if d.exceedsRegionLimit(exhausted.stripe, group) {
 			continue
 		}
-		pace := measurePace(d.environment, group)
+		pace := d.measureGroup(group)
 		if d.findAttempt(group) == nil && pace.canHoldStripe() && pace.getStripeTime() < maxTime {
 			selected, selectedPace, maxTime = group, pace, pace.getStripeTime()
-			if maxTime <= d.timeLimit {
+			if d.waitsForLateHomes || maxTime <= d.farthestRoundTrip+d.usualDelay {
 				break
 			}
 		}
@@ -270,7 +320,7 @@ func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, v
 			d.completed[attempt.stripe] = attempt
 		}
 	case attempt.holders[slot] == node.Member && !attempt.stored.Contains(slot) && !attempt.isExhausted:
-		d.sendToSpare(attempt, slot, measurePace(d.environment, attempt.group))
+		d.sendToSpare(attempt, slot, d.measureGroup(attempt.group))
 	}
 }
 
@@ -278,23 +328,24 @@ func (d *dispersal) handleStoreReply(node placement.NodeID, slot sharing.Slot, v
 // A spare can take only one slot of a write, ever, so none is spent when the
 // spares cannot cover the late slots: the group or this client is then at fault.
 func (d *dispersal) handleTick() {
+	d.updateAcceptedDelay()
 	_, loadDelay := d.measurePrimaries()
 	now, timeout := d.environment.GetElapsedTime(), minStoreTimeout+max(4*d.environment.GetQueueingDelay(), loadDelay)
 	for _, attempt := range d.attempts {
 		if d.completed[attempt.stripe] != nil || attempt.isExhausted {
 			continue
 		}
-		pace := measurePace(d.environment, attempt.group)
-		working := pace.available &^ pace.getStalledMembers(loadDelay)
+		pace := d.measureGroup(attempt.group)
+		working := pace.available &^ pace.getStalledMembers(d.acceptedDelay+loadDelay)
 		if working.Count() < pace.getRetainedCount() || d.waitsForLateHomes {
 			working = pace.available
 		}
-		lateSlots := attempt.getLateSlots(working, now-timeout)
+		lateSlots := attempt.getLateSlots(working, now-max(timeout, d.acceptedDelay))
 		if lateSlots.Count() <= placement.SpareCount {
 			for slot := range lateSlots.All() {
 				d.sendToSpare(attempt, slot, pace)
 			}
-		} else if attempt.getLateSlots(pace.available, now-2*timeout).Count() > placement.SpareCount {
+		} else if attempt.getLateSlots(pace.available, now-max(2*timeout, d.acceptedDelay)).Count() > placement.SpareCount {
 			d.handOff(attempt)
 		}
 	}
@@ -319,7 +370,7 @@ func (d *dispersal) hasFailed() bool {
 	var canComplete [placement.StripeCount]bool
 	for _, attempt := range d.attempts {
 		if !attempt.isExhausted || d.completed[attempt.stripe] != nil ||
-			attempt.pending&getAvailableMembers(d.environment, attempt.group) != 0 {
+			attempt.pending&d.measureGroup(attempt.group).available != 0 {
 			canComplete[attempt.stripe] = true
 		}
 	}

@@ -28,8 +28,9 @@ type scriptedCluster struct {
 	now      time.Duration
 	clock    Timestamp
 	// wallTimes holds the wall clock of each group.
-	wallTimes [placement.StripeCount]Timestamp
-	budget    ReadBudget
+	wallTimes   [placement.StripeCount]Timestamp
+	budget      ReadBudget
+	spareBudget SpareBudget
 	// epochChangeCounts holds the number of epochs that each group has ended.
 	epochChangeCounts map[placement.GroupID]uint64
 }
@@ -59,6 +60,8 @@ func (c *scriptedCluster) SetTimer(time.Duration)                {}
 func (c *scriptedCluster) Send(node placement.NodeID, call Call) { c.Notify(node, call) }
 
 func (*scriptedCluster) ListConfirmers() []Confirmer { return nil }
+
+func (c *scriptedCluster) GetSpareBudget() *SpareBudget { return &c.spareBudget }
 
 func (c *scriptedCluster) GetReadBudget() *ReadBudget { return &c.budget }
 func (c *scriptedCluster) FillRandom(buffer []byte)   { buffer[0] = 1 }

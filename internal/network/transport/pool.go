@@ -53,6 +53,8 @@ type PeerState struct {
 	// IsReachable is false from a failure until a redial succeeds, and while a
 	// ping or the first dial is overdue. It is true for a node never dialed.
 	IsReachable bool
+	// IsSuspected is true if only an overdue ping or dial makes the node unreachable. Sends still queue.
+	IsSuspected bool
 	// RoundTripTime is the recent minimum on the latest connection, or 0 if unknown.
 	RoundTripTime time.Duration
 }
@@ -188,7 +190,11 @@ func (p *Pool) GetPeerState(node placement.NodeID) PeerState {
 	if link.session.Load() == nil && peer.background.session.Load() != nil {
 		link = &peer.background
 	}
-	return PeerState{IsReachable: link.isReachable(), RoundTripTime: time.Duration(link.roundTripTime.Load())}
+	isUsable, isSuspected := link.getFailure() == nil, link.isSuspected.Load()
+	return PeerState{
+		IsReachable: isUsable && !isSuspected, IsSuspected: isUsable && isSuspected,
+		RoundTripTime: time.Duration(link.roundTripTime.Load()),
+	}
 }
 
 // ListTraffic returns the nonzero byte counters, ordered by node and type.

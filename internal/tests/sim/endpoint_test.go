@@ -98,6 +98,7 @@ func (e *endpoint) isReachable(node placement.NodeID) bool {
 func (e *endpoint) GetPeerState(node placement.NodeID) transport.PeerState {
 	w, host := e.world, getHost(node)
 	state := transport.PeerState{IsReachable: e.isReachable(node) && (w.misjudgmentRate == 0 || !e.misjudged.containsHost(host))}
+	state.IsSuspected = !state.IsReachable && e.isReachable(node)
 	if e.measured.containsHost(host) {
 		state.RoundTripTime = w.getRoundTrip(e.host, host)
 	}
