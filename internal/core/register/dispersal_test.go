@@ -121,13 +121,13 @@ func (c slowGroupCluster) GetPeerState(node placement.NodeID) PeerState {
 }
 
 func TestWriteHandsOffOnlyAGroupThatIsSlowerThanOthers(t *testing.T) {
-	const slow, fifthStripe = 200 * time.Millisecond, placement.StripeCount
+	const slow, fifthStripe = 400 * time.Millisecond, placement.StripeCount
 	for name, testCase := range map[string]struct {
 		delaysByStripe    map[int]time.Duration
 		expectedHandedOff bool
 	}{
 		"one slow group":       {map[int]time.Duration{0: slow}, true},
-		"a small gain":         {map[int]time.Duration{0: minHandoffGain}, false},
+		"a small gain":         {map[int]time.Duration{0: minAvoidedDelay + minHandoffGain}, false},
 		"two slow groups":      {map[int]time.Duration{0: slow, 1: slow}, true},
 		"three slow groups":    {map[int]time.Duration{0: slow, 1: slow, 2: slow}, false},
 		"a slow handoff group": {map[int]time.Duration{0: slow, fifthStripe: slow}, false},

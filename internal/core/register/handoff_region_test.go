@@ -32,7 +32,7 @@ func (c *scriptedCluster) runPutWithSilentGroup(t *testing.T, silentGroup placem
 	t.Helper()
 	delays := map[placement.GroupID]time.Duration{}
 	for _, group := range slowGroups {
-		delays[group] = 200 * time.Millisecond
+		delays[group] = 400 * time.Millisecond
 	}
 	c.isLost = func(node placement.NodeID, _ protocol.Request) bool { return node.Group == silentGroup }
 	writer := c.createPutWriter(t, failedGroupCluster{slowGroupCluster{c, delays}, silentGroup, detectedAt})

@@ -55,7 +55,7 @@ func runPutWithSlowAndFailedGroup(t *testing.T, slowIndex, failedIndex int, dete
 	groups := append(primaries[:], clusterMap.ListHandoffGroups(key)...)
 	scripted.clusterMap = clusterMap
 	scripted.isLost = func(node placement.NodeID, _ protocol.Request) bool { return node.Group == groups[failedIndex] }
-	slow := slowGroupCluster{scripted, map[placement.GroupID]time.Duration{groups[slowIndex]: 200 * time.Millisecond}}
+	slow := slowGroupCluster{scripted, map[placement.GroupID]time.Duration{groups[slowIndex]: 400 * time.Millisecond}}
 	return scripted.runPutIn(t, failedGroupCluster{slow, groups[failedIndex], detectedAt})
 }
 
@@ -132,7 +132,7 @@ func TestHomeThatIsLateUnderGeneralLoadCostsNoSpare(t *testing.T) {
 		peakDelay, lateDelay time.Duration
 		expectedSpareCount   int
 	}{
-		"slow homes in a quiet cluster":    {2 * millisecond, 40 * millisecond, placement.StripeCount},
+		"slow homes in a quiet cluster":    {2 * millisecond, 250 * millisecond, placement.StripeCount},
 		"late homes under load":            {100 * millisecond, 250 * millisecond, 0},
 		"stalled homes under a light load": {100 * millisecond, time.Second, placement.StripeCount},
 	} {

@@ -82,7 +82,7 @@ func startQuietWorld(seed uint64) (*world, *placement.Layout) {
 func TestOperationsStopWaitingForSlowNodes(t *testing.T) {
 	t.Parallel()
 	// The delay is below every timeout, so only the selection by reply times can avoid it.
-	const delay = 150 * time.Millisecond
+	const delay = 250 * time.Millisecond
 	for name, inject := range map[string]func(*world, *placement.Layout){
 		"member": func(w *world, layout *placement.Layout) {
 			w.delayReplies(1<<getHost(layout.GetNode(0, 0)), delay, time.Hour)
