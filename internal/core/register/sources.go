@@ -63,6 +63,8 @@ type sourceGroup struct {
 	// late members have a nonzero entry in delays. The persistent ones delay every reply, and
 	// the overdue ones have missed a deadline of this read.
 	late, persistent, overdue placement.MemberSet
+	// frequent members are likely to delay their next reply.
+	frequent placement.MemberSet
 	// delays is nil until a member is late.
 	delays *[placement.GroupSize]time.Duration
 	// doubtful members lacked an item in a recent read, and lacking members do in this one.
@@ -120,7 +122,7 @@ func (s *shareSources) discountDelay(delay time.Duration) time.Duration {
 
 func (s *shareSources) measureGroup(source *sourceGroup) {
 	source.available, source.late, source.persistent, source.overdue, source.doubtful = 0, 0, 0, 0, 0
-	source.roundTrip, source.delays = 0, nil
+	source.frequent, source.roundTrip, source.delays = 0, 0, nil
 	for member := range placement.AllMembers.All() {
 		state := s.environment.GetPeerState(placement.NodeID{Group: source.group, Member: member})
 		if state.IsAvailable {
@@ -131,6 +133,9 @@ func (s *shareSources) measureGroup(source *sourceGroup) {
 		}
 		if state.Typical > 0 {
 			source.persistent = source.persistent.Add(member)
+		}
+		if state.IsFrequent {
+			source.frequent = source.frequent.Add(member)
 		}
 		if state.MayLackItems {
 			source.doubtful = source.doubtful.Add(member)
