@@ -81,6 +81,7 @@ func openConfig(settings *config.Client) (*Client, error) {
 		itemFormat:      settings.ItemFormat,
 	}
 	c.limiter = admission.NewLimiter(c.getCongestion)
+	opened.SetSheddingSource(c.limiter.IsShedding)
 	c.pool.StartPeriodicTask(referenceCheckInterval, c.refreshReference)
 	return c, nil
 }

@@ -23,6 +23,9 @@ const (
 	congestionAllowance = 3 * time.Millisecond
 	batchDelayFactor    = 2
 	maxBatchDelay       = 30 * time.Millisecond
+	// A read's call waits only while its reply is expected within maxBatchedReadTime. The more distant
+	// calls set the tail of the reads, and are few.
+	maxBatchedReadTime = 35 * time.Millisecond
 	// replySlackMargin covers the lateness of a node's timer. Beyond maxReplySlack, a busy node has
 	// synced for another call, and a slow disk would only be noticed later.
 	replySlackMargin = 2 * time.Millisecond
@@ -48,6 +51,14 @@ func getNoticeDelay(notice protocol.Request) time.Duration {
 // the congestion, which in turn shortens the delay.
 func (c *Coordinator) getBatchDelay() time.Duration {
 	return min(max(c.pool.GetCongestion()-congestionAllowance, 0)*batchDelayFactor, maxBatchDelay)
+}
+
+// getCallDelay returns the part of the batch delay that a call with roundTrip accepts.
+func (e *execution) getCallDelay(roundTrip time.Duration) time.Duration {
+	if e.isRead {
+		return min(e.batchDelay, max(maxBatchedReadTime-roundTrip, 0))
+	}
+	return e.batchDelay
 }
 
 // assignSlack lets each call of a write's step wait until it would reach its node

@@ -61,9 +61,11 @@ type Coordinator struct {
 	mapSearchedAt time.Time
 	// exchangeMap is nil if the map never changes.
 	exchangeMap func(context.Context, placement.NodeID) error
-	startedAt   time.Time
-	nodes       [][placement.GroupSize]nodeHint
-	routes      [placement.MaxGroupCount]baseRoundTrip
+	// isShedding is nil unless SetSheddingSource was called.
+	isShedding func() bool
+	startedAt  time.Time
+	nodes      [][placement.GroupSize]nodeHint
+	routes     [placement.MaxGroupCount]baseRoundTrip
 	// lastTimestamp is the state of the hybrid logical clock.
 	lastTimestamp                     atomic.Uint64
 	readDelay, writeDelay             quantile.Tracker

@@ -8,8 +8,14 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-// maxAwaitedDelay bounds the known delay of a member that a read awaits before it asks others.
-const maxAwaitedDelay = 250 * time.Millisecond
+const (
+	// maxAwaitedDelay bounds the known delay of a member that a read awaits before it asks others.
+	maxAwaitedDelay = 250 * time.Millisecond
+	// From a random delay of minRandomDelay, which quiet hosts do not reach, a read asks for reserveShareCount
+	// further shares.
+	minRandomDelay    = 50 * time.Millisecond
+	reserveShareCount = 2
+)
 
 // awaitMembers makes the read rely on members, which it has just asked.
 func (s *shareSources) awaitMembers(source *sourceGroup, members placement.MemberSet) {
@@ -25,10 +31,54 @@ func (s *shareSources) awaitMembers(source *sourceGroup, members placement.Membe
 	s.finishAt, s.longestReplyTime = max(s.finishAt, source.dueAt), max(s.longestReplyTime, replyTime)
 }
 
-// askReserve asks for one more share and one more vote, if a home in chosen is often later than
+// askReserve asks for more shares and votes than the read needs, where they should shorten its tail. The
+// read does not await them, and its quorum and confirmations are as without them.
+func (s *shareSources) askReserve(chosen, unchosen []shareOption, request *ReadRequest) {
+	if !s.askReserveForRandomDelays(chosen, unchosen, request) {
+		s.askReserveForLateHome(chosen, unchosen, request)
+	}
+}
+
+// askReserveForRandomDelays reports whether it has asked for further shares, and a fifth vote in each group
+// on which the read relies. It does so if any reply may be later than those shares, so that no choice of
+// sources avoids the delay. Nearly every read then needs these 4 calls, so the [ReadBudget] does not apply.
+func (s *shareSources) askReserveForRandomDelays(chosen, unchosen []shareOption, request *ReadRequest) bool {
+	if s.randomDelay == 0 || len(chosen) == 0 {
+		return false
+	}
+	shareCount, lateReplyTime := 0, chosen[len(chosen)-1].replyTime+s.randomDelay
+	for index := 0; index < len(unchosen) && shareCount < reserveShareCount; index++ {
+		if reserve := &unchosen[index]; reserve.helpers == 0 && reserve.replyTime < lateReplyTime {
+			s.askMembers(reserve.source, reserve.getVoters()&^reserve.source.pending, request)
+			shareCount++
+		}
+	}
+	if shareCount == 0 {
+		return false
+	}
+	for stripe := range s.primaries {
+		if source := &s.primaries[stripe]; source.awaited.Count() >= placement.AcceptMemberCount {
+			s.askReserveVoter(source, request)
+		}
+	}
+	return true
+}
+
+// askReserveVoter asks one more home of source, unless it has a call beyond those for its shares.
+func (s *shareSources) askReserveVoter(source *sourceGroup, request *ReadRequest) {
+	if source.pending.Count() > placement.SharesPerStripe {
+		return
+	}
+	for voter := range (source.getHomes(sharing.AllSlots) & source.getUsableVoters() &^ source.pending &^ source.persistent).All() {
+		s.askMembers(source, placement.MemberSet(0).Add(voter), request)
+		return
+	}
+}
+
+// askReserveForLateHome asks for one more share and one more vote, if a home in chosen is often later than
 // the first home in unchosen would be. The read then ends without any one of its replies, while a
 // hedge would need a second round trip. All members of a group that repairs are such homes.
-func (s *shareSources) askReserve(chosen, unchosen []shareOption, request *ReadRequest) {
+func (s *shareSources) askReserveForLateHome(chosen, unchosen []shareOption, request *ReadRequest) {
 	var exposed *sourceGroup
 	var lateReplyTime time.Duration
 	for index := range chosen {
@@ -46,13 +96,7 @@ func (s *shareSources) askReserve(chosen, unchosen []shareOption, request *ReadR
 	}
 	reserve, callCount := &unchosen[index], s.callCount
 	s.askMembers(reserve.source, reserve.getVoters()&^reserve.source.pending, request)
-	if exposed.pending.Count() <= placement.SharesPerStripe {
-		homes := exposed.getHomes(sharing.AllSlots)
-		for voter := range (homes & exposed.getUsableVoters() &^ exposed.pending &^ exposed.persistent).All() {
-			s.askMembers(exposed, placement.MemberSet(0).Add(voter), request)
-			break
-		}
-	}
+	s.askReserveVoter(exposed, request)
 	budget.chargeCalls(s.callCount - callCount)
 }
 

@@ -54,6 +54,7 @@ func (c *scriptedCluster) GetPeerState(node placement.NodeID) PeerState {
 }
 
 func (c *scriptedCluster) GetQueueingDelay() time.Duration       { return 0 }
+func (c *scriptedCluster) GetRandomDelay() time.Duration         { return 0 }
 func (c *scriptedCluster) GetTolerance() time.Duration           { return 0 }
 func (c *scriptedCluster) GetElapsedTime() time.Duration         { return c.now }
 func (c *scriptedCluster) SetTimer(time.Duration)                {}

@@ -40,6 +40,9 @@ type shareSources struct {
 	// have it too, so it is no reason to prefer them.
 	commonDelay time.Duration
 	tolerance   time.Duration
+	// randomDelay is that of the environment, or 0 below minRandomDelay. Any member has it at times, so
+	// the read then avoids only those whose delays are frequent.
+	randomDelay time.Duration
 	// longestReplyTime covers the calls since takeLongestReplyTime; 0 if none.
 	longestReplyTime time.Duration
 	// finishAt is the elapsed time at which the last awaited reply is expected.
@@ -93,6 +96,9 @@ func (s *shareSources) initializeSources(
 ) {
 	s.environment, s.clusterMap, s.layout, s.neededCount = environment, clusterMap, layout, placement.ShareThreshold
 	s.tolerance = environment.GetTolerance()
+	if delay := environment.GetRandomDelay(); delay >= minRandomDelay {
+		s.randomDelay = delay
+	}
 	var late placement.MemberSet
 	for stripe, group := range layout.Primaries {
 		s.primaries[stripe] = sourceGroup{stripe: stripe, group: group, positions: layout.Positions[stripe]}
@@ -128,7 +134,7 @@ func (s *shareSources) measureGroup(source *sourceGroup) {
 		if state.IsAvailable {
 			source.available = source.available.Add(member)
 		}
-		if delay := state.getReadDelay(); delay > 0 {
+		if delay := state.getReadDelay(); delay > 0 && (s.randomDelay == 0 || state.IsFrequent) {
 			source.setDelay(member, s.discountDelay(delay))
 		}
 		if state.Typical > 0 {

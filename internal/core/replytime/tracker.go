@@ -86,6 +86,9 @@ func (t *Tracker) GetTolerance() time.Duration {
 	return t.margin + max(toleranceFactor*t.median.GetEstimate(), t.commonPeak.GetEstimate())
 }
 
+// GetMedianDelay returns the median delay of the replies of all nodes.
+func (t *Tracker) GetMedianDelay() time.Duration { return t.median.GetEstimate() }
+
 // getLateDelay returns the delay beyond its round trip after which a reply counts against its sender.
 func (t *Tracker) getLateDelay() time.Duration {
 	return t.margin + max(toleranceFactor*t.median.GetEstimate(), peakFactor*t.commonPeak.GetEstimate())

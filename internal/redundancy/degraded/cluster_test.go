@@ -37,14 +37,15 @@ var roundTrips = [placement.StripeCount]time.Duration{
 
 // cluster runs real readers and services against 4 groups in virtual time.
 type cluster struct {
-	t          *testing.T
-	clusterMap *placement.Map
-	random     *rand.ChaCha8
-	events     eventqueue.Queue[func()]
-	now        time.Duration
-	nodes      [placement.StripeCount][placement.GroupSize]testNode
-	secrets    map[placement.KeyID]*testSecret
-	budget     register.ReadBudget
+	t           *testing.T
+	clusterMap  *placement.Map
+	random      *rand.ChaCha8
+	events      eventqueue.Queue[func()]
+	now         time.Duration
+	nodes       [placement.StripeCount][placement.GroupSize]testNode
+	secrets     map[placement.KeyID]*testSecret
+	budget      register.ReadBudget
+	randomDelay time.Duration
 	// tracker, if set, supplies the estimates instead of the nodes.
 	tracker *replytime.Tracker
 	// onNotice, if set, sees and may change each notice.
@@ -273,6 +274,7 @@ func (r *read) GetPeerState(id placement.NodeID) register.PeerState {
 }
 
 func (r *read) GetQueueingDelay() time.Duration    { return millisecond }
+func (r *read) GetRandomDelay() time.Duration      { return r.cluster.randomDelay }
 func (r *read) GetTolerance() time.Duration        { return tolerance }
 func (r *read) GetElapsedTime() time.Duration      { return r.cluster.now - r.startedAt }
 func (*read) ListConfirmers() []register.Confirmer { return nil }
