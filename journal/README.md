@@ -23,6 +23,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Reads that ignore a slow or dead node](degraded-reads.md)
 - [Late homes under general load](late-homes.md)
 - [Slow members](slow-members.md)
+- [A slow member costs no redundancy](slow-member-redundancy.md)
+- [Reads beside starved members and hosts](reserve-shares.md)
 - [A put asks only the nearest write quorum](write-messages.md)
 - [Delegates take turns by ticket](hot-paths.md)
 - [Soft delete, and requests that are only partly understood](soft-delete.md)

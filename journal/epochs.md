@@ -91,7 +91,7 @@ Heartbeats are unsigned and rely on mutual TLS. The connected members form a rin
 | Heartbeat to the successor and to non-members | 150 ms |
 | Heartbeat to other members | 3 s |
 | Heartbeat is overdue | interval + 150 to 300 ms + *delay* |
-| Probe timeout | 400 ms + 3 × *delay* |
+| Probe timeout | 600 ms ([400 at first](slow-member-redundancy.md)) + 3 × *delay* |
 | Probe timeout after a connection reset | 40 ms + 3 × *delay* |
 | Wait before proposing 7 to 9 members while others may join | 200 ms |
 | Wait before proposing fewer than 7 members | 500 ms |
