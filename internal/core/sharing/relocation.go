@@ -76,9 +76,9 @@ func (s *RelocationSpec) ComputeTerm(
 	return term, m.addMask(padCipher, new(sha256.Sum256(m.transcript)), nil), nil
 }
 
-// RemovePads removes the pads of all helpers from paddedSum. The target calls it, and getPairwiseKey returns
+// TogglePads removes the pads of all helpers from paddedSum, or adds them again. The target calls it, and getPairwiseKey returns
 // the key that it shares with a helper.
-func (s *RelocationSpec) RemovePads(paddedSum []byte, getPairwiseKey func(placement.NodeID) [32]byte) error {
+func (s *RelocationSpec) TogglePads(paddedSum []byte, getPairwiseKey func(placement.NodeID) [32]byte) error {
 	sum, err := s.getSum()
 	if err != nil {
 		return err

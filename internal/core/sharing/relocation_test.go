@@ -44,7 +44,7 @@ func TestOnlyTheTargetOfARelocationCanRemoveItsPads(t *testing.T) {
 			subtle.XORBytes(sum, sum, term)
 		}
 		require.NotEqual(t, split.Items[0][4], sum)
-		require.NoError(t, spec.RemovePads(sum, getRelocationKeys(target.Node)))
+		require.NoError(t, spec.TogglePads(sum, getRelocationKeys(target.Node)))
 		require.Equal(t, split.Items[0][4], sum)
 	}
 }

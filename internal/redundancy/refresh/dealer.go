@@ -221,13 +221,9 @@ func (d *Dealer) storeItems(ctx context.Context, path string, s *survey, command
 			Header: register.ItemHeader{Key: s.layout.Key, WriteID: command.WriteID, Birth: command.Birth, Stripe: uint8(stripe), Slot: slot},
 		}
 		if request, restored := &requests[index], s.restored[stripe][slot]; restored != nil {
-			for sum := range slices.Chunk(restored, s.itemSize) {
-				if err := sharing.AddDelta(sum, request.Delta); err != nil {
-					return err
-				}
+			if err := request.replaceDelta(restored, s.itemSize, s.paddedSums[stripe][slot]); err != nil {
+				return err
 			}
-			request.PreviousWriteID, request.Delta, request.DeltaDigest = sharing.WriteID{}, restored, sharing.HashItem(command.WriteID, stripe, slot, restored)
-			request.paddedSums = s.paddedSums[stripe][slot]
 		}
 	}
 	mapCheck := &register.MapCheck{MapVersion: d.Map.Version, Layout: &s.layout}

@@ -55,6 +55,9 @@ type memoryCluster struct {
 	// chosen is the proposal to which a submitted command applies.
 	chosen     register.Proposal
 	spareSlots map[placement.GroupID]register.SpareSlots
+	// format and secret are those of each write.
+	format sharing.Format
+	secret []byte
 }
 
 func newMemoryCluster(t *testing.T) *memoryCluster {
@@ -63,6 +66,7 @@ func newMemoryCluster(t *testing.T) *memoryCluster {
 
 func newClusterWithMap(t *testing.T, clusterMap *placement.Map) *memoryCluster {
 	c := &memoryCluster{t: t, layout: clusterMap.GetLayout(clusterMap.HashPath(testPath)), holders: map[placement.NodeID]*Holder{}}
+	c.secret = []byte("secret")
 	c.dealer = &Dealer{
 		Map: clusterMap, Call: c.callHolder, RunAll: rpc.RunAll, Submit: c.submitCommand, Random: seedtest.GetStream(t),
 		GetWallTime:  func() register.Timestamp { return convertTime(time.Now()) },
@@ -146,7 +150,7 @@ func (c *memoryCluster) storeWrite(age time.Duration) *register.Proposal {
 		Locations: register.GetHomeLocations(c.layout.Primaries),
 	}
 	value.WriteID[0] = byte(value.Version)
-	split, err := sharing.SplitSecret(seedtest.GetStream(c.t), testPath, value.WriteID, []byte("secret"))
+	split, err := c.format.SplitSecret(seedtest.GetStream(c.t), testPath, value.WriteID, c.secret)
 	require.NoError(c.t, err)
 	for stripe := range placement.StripeCount {
 		for slot := range sharing.AllSlots.All() {

@@ -19,5 +19,5 @@ func FuzzMessages(f *testing.F) {
 		&ListReply{Candidates: []Candidate{{Path: "a", Reasons: ReasonAge}}}, new(diskRecord),
 		&FetchRequest{ListedWrite{Path: "a"}, sharing.RepairSpec{Helpers: []sharing.Helper{{Slot: 1}}}},
 		&StripeTermsRequest{ListedWrite: ListedWrite{Path: "a"}, sums: sums},
-		&DealRequest{paddedSums: &sums}, &StripeTermsReply{terms: [][]byte{{1}}})
+		&DealRequest{paddedSums: &sums, sumDigests: []sharing.Digest{{1}}}, &StripeTermsReply{terms: [][]byte{{1}}})
 }

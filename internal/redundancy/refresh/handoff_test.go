@@ -45,7 +45,7 @@ func (c *memoryCluster) verifyItems() {
 		}
 		secret, err := sharing.CombineShares(testPath, value.GetPayloadWriteID(), shares)
 		require.NoError(c.t, err)
-		require.Equal(c.t, "secret", string(secret))
+		require.Equal(c.t, c.secret, secret)
 	}
 }
 

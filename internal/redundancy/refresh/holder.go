@@ -97,7 +97,7 @@ var errUnusableDelta = errors.New("the delta is damaged, or is for an item that 
 func (h *Holder) addDelta(request *DealRequest) (sum register.Item, err error) {
 	header := &request.Header
 	if !h.Replica.IsReady() || header.Key != h.Replica.Map.HashPath(request.Path) || header.WriteID == request.PreviousWriteID ||
-		sharing.HashItem(header.WriteID, int(header.Stripe), header.Slot, request.Delta) != request.DeltaDigest {
+		request.hashPayload(request.Delta) != request.DeltaDigest {
 		return sum, errUnusableDelta
 	}
 	if request.IsPadded() {

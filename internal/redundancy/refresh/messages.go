@@ -1,6 +1,8 @@
 package refresh
 
 import (
+	"slices"
+
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -86,6 +88,8 @@ type DealRequest struct {
 	// Digests holds the digests of the stripe's sums. While it is nil, the node stores nothing.
 	Digests    *sharing.StripeDigests
 	paddedSums *sumSet
+	// sumDigests holds the digest of each of paddedSums. Delta is only the first, so a request fits an item of any length.
+	sumDigests []sharing.Digest
 }
 
 // GetType implements [protocol.Request].
@@ -100,7 +104,30 @@ func (m *DealRequest) Code(c *codec.Codec) {
 	c.Array(m.DeltaDigest[:])
 	codec.Optional(c, &m.Digests, (*sharing.StripeDigests).Code)
 	codec.Optional(c, &m.paddedSums, (*sumSet).Code)
-	c.Require(!m.IsPadded() || m.PreviousWriteID == sharing.WriteID{})
+	if m.IsPadded() {
+		codec.List(c, &m.sumDigests, func(digest *sharing.Digest, c *codec.Codec) { c.Array(digest[:]) })
+		c.Require(m.PreviousWriteID == sharing.WriteID{} && len(m.sumDigests) == len(m.paddedSums.specs))
+	}
+}
+
+func (m *DealRequest) hashPayload(payload []byte) sharing.Digest {
+	return sharing.HashItem(m.Header.WriteID, int(m.Header.Stripe), m.Header.Slot, payload)
+}
+
+// replaceDelta adds m.Delta to restored, and sends the result in its place. restored is the old item if paddedSums is
+// nil, and otherwise those sums in sequence.
+func (m *DealRequest) replaceDelta(restored []byte, itemSize int, paddedSums *sumSet) error {
+	for sum := range slices.Chunk(restored, itemSize) {
+		if err := sharing.AddDelta(sum, m.Delta); err != nil {
+			return err
+		}
+		if paddedSums != nil {
+			m.sumDigests = append(m.sumDigests, m.hashPayload(sum))
+		}
+	}
+	m.PreviousWriteID, m.Delta, m.paddedSums = sharing.WriteID{}, restored[:itemSize], paddedSums
+	m.DeltaDigest = m.hashPayload(m.Delta)
+	return nil
 }
 
 // IsRestored reports whether Delta is the whole new item, because the dealer has restored the old one.
@@ -108,7 +135,7 @@ func (m *DealRequest) IsRestored() bool {
 	return m.PreviousWriteID == sharing.WriteID{} && !m.IsPadded()
 }
 
-// IsPadded reports whether Delta is the new item once for each of several sums, under pads that only the receiver can remove.
+// IsPadded reports whether Delta is the new item under pads that only the receiver can remove.
 func (m *DealRequest) IsPadded() bool { return m.paddedSums != nil }
 
 // DescribeDelta returns the message log's record of the receipt of m from peer.

@@ -18,10 +18,14 @@ import (
 // Invariant: the dealer learns no item, and the holder only its item of the new write. A site may therefore hold
 // one stripe of the old write and another of the new one, and no stripe is given up before the commit.
 
+// maxTermBytes bounds the terms in one reply, and so the memory of a dealer. Only long items need several requests.
+const maxTermBytes = 1 << 20
+
 // relocation is the exchange of the padded terms of one write.
 type relocation struct {
-	// nodes holds the helpers and the new holders. requests and replies have the same order.
+	// nodes holds the helpers and the new holders. The other slices have the same order.
 	nodes    []placement.NodeID
+	keys     []participant
 	requests []StripeTermsRequest
 	replies  []StripeTermsReply
 }
@@ -44,6 +48,22 @@ func (d *Dealer) collectPaddedSums(ctx context.Context, path string, s *survey, 
 	r.requests = slices.Repeat([]StripeTermsRequest{request}, len(r.nodes))
 	if err := r.callNodes(ctx, d, func(*StripeTermsRequest) bool { return true }); err != nil {
 		return err
+	}
+	for index := range r.replies {
+		r.keys = append(r.keys, r.replies[index].self)
+	}
+	for batch := range slices.Chunk(specs, maxTermBytes/s.itemSize) {
+		if err := r.collectBatch(ctx, d, s, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectBatch appends the sums of specs to s.paddedSums and s.restored.
+func (r *relocation) collectBatch(ctx context.Context, d *Dealer, s *survey, specs []sharing.RelocationSpec) error {
+	for index := range r.requests {
+		r.requests[index].sums = sumSet{}
 	}
 	for _, spec := range specs {
 		stripe, slot := spec.Target.Stripe, spec.Target.Slot
@@ -131,14 +151,14 @@ func (r *relocation) callNodes(ctx context.Context, d *Dealer, isSent func(*Stri
 	return cmp.Or(failures...)
 }
 
-// addSum adds spec to sums, with the keys of its participants from r.replies.
+// addSum adds spec to sums, with the keys of its participants from r.keys.
 func (r *relocation) addSum(sums *sumSet, spec *sharing.RelocationSpec, hasSignatures bool) {
 	sums.specs = append(sums.specs, *spec)
 	for _, node := range listParticipants(sums.specs[len(sums.specs)-1:]) {
 		if slices.ContainsFunc(sums.participants, func(known participant) bool { return known.node == node }) {
 			continue
 		}
-		reported := &r.replies[slices.Index(r.nodes, node)].self
+		reported := &r.keys[slices.Index(r.nodes, node)]
 		added := participant{node: node, publicKey: reported.publicKey}
 		if hasSignatures {
 			added.signature = reported.signature

@@ -14,6 +14,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/tests/seedtest"
 )
 
@@ -95,6 +96,25 @@ func TestRefreshCompletesAStripeThatStaysInItsGroup(t *testing.T) {
 		require.NoError(t, c.moveStripes())
 		c.verifyItems()
 	}
+}
+
+func TestMessagesForTheLongestItemsFitTheTransport(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.format, c.secret = sharing.FormatShamir, seedtest.GenerateBytes(t, sharing.MaxSecretSize)
+	writeID := c.commitWrite(dueAge, isAnyNode)
+	for slot := range placement.SlotsPerStripe {
+		require.NoError(t, c.getReplica(0, slot).RemoveItem(c.layout.Key, writeID))
+		require.NoError(t, c.getReplica(3, slot).RemoveItem(c.layout.Key, writeID))
+	}
+	c.rotatePrimaries(placement.StripeCount)
+	c.dealer.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		err := c.callHolder(ctx, node, request, reply)
+		assert.LessOrEqual(t, len(codec.Encode(request)), transport.MaxClientBodySize)
+		assert.LessOrEqual(t, len(codec.Encode(reply)), transport.MaxBodySize)
+		return err
+	}
+	require.NoError(t, c.moveStripes())
+	c.verifyItems()
 }
 
 func TestRefreshCommitsNoMoveWithAWrongTerm(t *testing.T) {

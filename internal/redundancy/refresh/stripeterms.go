@@ -1,7 +1,6 @@
 package refresh
 
 import (
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -170,27 +169,30 @@ func (h *Holder) computeTerms(sums *sumSet, item *register.Item) ([]PaddedTerm, 
 
 var errSumsDiffer = errors.New("the sums of one item differ, so a helper has sent a wrong term or has restarted")
 
-// removePads returns the new item of request, if all its sums are equal.
-func (h *Holder) removePads(request *DealRequest) (item []byte, err error) {
+// removePads returns the new item of request, if the pads of each sum turn it into that sum.
+func (h *Holder) removePads(request *DealRequest) ([]byte, error) {
 	specs := request.paddedSums.specs
-	if len(specs) == 0 || len(request.Delta)%len(specs) != 0 || !sharing.IsValidItemSize(len(request.Delta)/len(specs)) {
-		return nil, fmt.Errorf("%d bytes are not %d sums of a valid item size", len(request.Delta), len(specs))
+	if len(specs) == 0 {
+		return nil, errUnusableDelta
 	}
 	keys, err := h.maskKeys.derivePairwiseKeys(h.Random, request.paddedSums.participants)
 	if err != nil {
 		return nil, err
 	}
 	defer clear(keys)
-	sums, itemSize := slices.Clone(request.Delta), len(request.Delta)/len(specs)
-	defer clear(sums)
-	for index := range specs {
-		sum := sums[index*itemSize:][:itemSize]
-		if err := specs[index].RemovePads(sum, func(node placement.NodeID) [32]byte { return keys[node] }); err != nil {
-			return nil, err
-		}
-		if subtle.ConstantTimeCompare(sum, sums[:itemSize]) != 1 {
-			return nil, errSumsDiffer
+	getKey := func(node placement.NodeID) [32]byte { return keys[node] }
+	item, sum := slices.Clone(request.Delta), make([]byte, len(request.Delta))
+	defer clear(sum)
+	err = specs[0].TogglePads(item, getKey)
+	for index := 1; index < len(specs) && err == nil; index++ {
+		copy(sum, item)
+		if err = specs[index].TogglePads(sum, getKey); err == nil && request.hashPayload(sum) != request.sumDigests[index] {
+			err = errSumsDiffer
 		}
 	}
-	return slices.Clone(sums[:itemSize]), nil
+	if err != nil {
+		clear(item)
+		return nil, err
+	}
+	return item, nil
 }

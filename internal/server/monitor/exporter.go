@@ -38,7 +38,7 @@ var clusterFamilies = []family[*snapshot]{
 		func(s *snapshot) float64 { return float64(s.report.RangesBeyondRegionLimit) }},
 	{"cluster_suspended_sites", "Sites that a failover has suspended.", gauge,
 		func(s *snapshot) float64 { return float64(len(s.report.Failover.SuspendedSites)) }},
-	{"cluster_has_ambiguous_names", "1 if sites or regions differ only in case or punctuation.", gauge,
+	{"cluster_has_ambiguous_names", "1 if sites or regions differ only in case or punctuation, or regions by one typing error.", gauge,
 		func(s *snapshot) float64 { return metrics.ConvertBool(s.report.SiteNameProblem != "") }},
 	{"overexposed_writes", "Writes that are due for a refresh because of their retired holders.", gauge,
 		func(s *snapshot) float64 { return float64(s.report.OverexposedWriteCount) }},

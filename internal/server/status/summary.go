@@ -27,7 +27,7 @@ type Service struct {
 	ProvedUntil *time.Time `json:"audit_proved_until"`
 	// RangesBeyondRegionLimit counts the key ranges that would not outlast the loss of some region.
 	RangesBeyondRegionLimit int `json:"ranges_beyond_region_limit"`
-	// SiteNameProblem names sites or regions of the map that differ only in case or punctuation.
+	// SiteNameProblem names sites or regions of the map that are probably two spellings of one name.
 	SiteNameProblem string   `json:"site_name_problem,omitempty"`
 	Failover        Failover `json:"failover"`
 }
