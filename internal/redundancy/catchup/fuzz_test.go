@@ -25,6 +25,10 @@ func FuzzMessages(f *testing.F) {
 			_ = (&pull{Service: service, scope: replica.ScopeAll}).mergePage(t.Context(), request, message)
 		case *ConfirmRequest:
 			_, _ = service.HandleConfirm(message)
+		case *CounterAnnouncement:
+			_ = service.HandleCounterAnnouncement(placement.NodeID{}, message)
+		case *RollbackReply:
+			rollbackReplies{{*message, *message}}.indexCounters().provesRestore(placement.NodeID{}, new(DonorStatus))
 		}
 	}
 	codectest.FuzzMessages(f, useMessage,
@@ -32,5 +36,6 @@ func FuzzMessages(f *testing.F) {
 		&CompareReply{Generations: []uint64{1}, Ranges: make([]RangeBuckets, 1)},
 		&FetchRequest{Buckets: []KnownRecords{{Bucket: 1, Digests: replica.SectionDigests{{Hash: 2}}}}},
 		&ConfirmRequest{Claims: make([]Claim, 1)}, &ConfirmReply{Supports: []Support{SupportCommitted}},
+		&CounterAnnouncement{Counter: 1}, &RollbackReply{Counters: make([]WitnessedCounter, 1), HandoffRanges: []placement.RangeIndex{1}},
 		&FetchReply{BucketCount: 1, Records: [][]byte{codec.Encode(&register.Record{Path: "a", Accepted: &register.Proposal{Ballot: register.Ballot{Time: 1}}, Promises: make([]register.Ballot, 1)})}})
 }
