@@ -21,7 +21,8 @@ type VersionInfo struct {
 	// TimeError bounds the error of PutAt and DeletedAt if the two sites of a failover disagreed on one of them.
 	// It is otherwise 0.
 	TimeError time.Duration
-	// ReplacedAt is the time of the next put, by the clocks of the nodes. It is zero for the latest.
+	// ReplacedAt is the time of the next put, by the clocks of the nodes. It is zero for the latest. It is
+	// the earliest possible time if that put has a TimeError.
 	ReplacedAt time.Time
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
 	DeletedAt time.Time

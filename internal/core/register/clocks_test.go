@@ -66,6 +66,20 @@ func TestVersionRecordsTheDisagreementOfAPair(t *testing.T) {
 	}
 }
 
+// A rollback takes version 1 for the latest until its ReplacedAt, even once version 2 is evicted.
+func TestTimeOfAReplacementExcludesTheTimeError(t *testing.T) {
+	state := State{Value: Value{Version: 1, PutAt: testSecond}}
+	for index, timeError := range []Timestamp{30 * testSecond, 0, 0} {
+		put := makePut(uint64(index+1), 1000*testSecond)
+		put.voterTime, put.timeError, put.Policy.MaxVersions = Timestamp(1000+index)*testSecond, timeError, 2
+		require.Equal(t, StatusApplied, state.Apply(&put).Status)
+	}
+	require.Nil(t, state.FindVersion(2))
+	require.Equal(t, 1002*testSecond, state.Retained[0].ReplacedAt)
+	require.EqualValues(t, 1, state.Retained[1].Version)
+	require.Equal(t, 970*testSecond, state.Retained[1].ReplacedAt)
+}
+
 func TestIntervalOfAbsenceExcludesTheTimeError(t *testing.T) {
 	var history PutHistory
 	history.recordPut(&Value{Version: 1, PutAt: 100, TimeError: 30}, &Value{Version: 2, PutAt: 200}, Policy{})

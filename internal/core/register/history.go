@@ -17,7 +17,7 @@ const minStableTime Timestamp = 60_000_000
 // and Rollback are zero.
 type RetainedVersion struct {
 	Value
-	// ReplacedAt is the voters' time of the put that followed.
+	// ReplacedAt is the voters' time of the put that followed, less its [Value.TimeError], which may be evicted first.
 	ReplacedAt Timestamp
 	// ExpiresAt is the time from which a [CommandExpire] removes the version.
 	ExpiresAt Timestamp
@@ -220,6 +220,7 @@ func (s *State) applyPut(command *Command) {
 	if previous.Version != 0 && previous.Deletion != DeletionPurged {
 		expiresAt := command.getRetentionStart() + cmp.Or(command.Policy.Retention, DefaultRetention)
 		candidates = append(candidates, previous.newRetainedVersion(now, expiresAt))
+		candidates[0].ReplacedAt = s.getEarliestPutTime()
 	}
 	candidates = append(candidates, s.Retained...)
 	limit := uint64(s.Settings.GetVersionLimit(command.Policy))
