@@ -12,6 +12,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 - [The register](register.md)
 - [Unfinished writes that lose their items](lost-writes.md)
+- [Committed writes that lose their items](lost-commits.md)
 - [Which groups hold a write](holders-of-a-write.md)
 - [One revision for each path, and the times of a put](revision.md)
 - [Shamir shares against encrypt-then-disperse](dispersal.md)

@@ -42,7 +42,7 @@ The marks thus had no user left, and are deleted with about 250 lines. The seven
 
 ## What remains (by reading)
 
-- A writer or learner that has its write quorum and its evidence can commit after three sites have lost the items, if no ballot came between. That write is lost like any committed one. Seed 400800035 showed it with a fast clock, so the family runs at the normal rate.
+- A writer or learner that has its write quorum and its evidence can commit after three sites have lost the items, if no ballot came between. That write is lost like [any committed one](lost-commits.md). Seed 400800035 showed it with a fast clock, so the family runs at the normal rate.
 - A ballot can miss a commit that only one group has, and name the predecessor again. That group then cancels its erasure. If it has already erased, it has also forgotten which slots its spares had, so repair may give a spare a second slot of that write.
 - A liar can keep a put with 7 shares unverified. Reads of it then time out, and `status` counts its stripes as lost, until the next put.
 - If a put replaces an unverified one while holders are down, that one stays as a retained version without the mark.

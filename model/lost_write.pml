@@ -1,11 +1,13 @@
 /*
- * An unfinished write that loses its items (internal/core/register: predecessors.go, verification.go, omission.go).
+ * An unfinished write that loses its items (internal/core/register: predecessors.go, verification.go, omission.go,
+ * finished_writes.go).
  *
  * Ballot 1 replaces an acknowledged old write by a new one: a put under a version limit of 1, or with
- * WITH_REFRESH a refresh. Ballots 2 and 3 are fences, each of which may miss one group in its prepare and one in its
- * item check. Every accept and commit may be delayed without limit, or lost. A group is one node. Up to 3 groups
- * return from a snapshot that precedes ballot 1, or with an empty disk, two of them together. A group erases its
- * stripe of one write once it has committed a state without it, and holds its stripe of the other.
+ * WITH_REFRESH a refresh. Ballots 2 and 3 add no write. Each may miss one group in its prepare and one in its
+ * item check, and may skip the check of a finished write, as the ballot of a client's command does.
+ * Every accept and commit may be delayed without limit, or lost. A group is one node. Up to 3 groups
+ * return from a snapshot that precedes ballot 1, or for a refresh with an empty disk, two of them together. A group
+ * erases its stripe of one write once it has committed a state without it, and holds its stripe of the other.
  *
  * One member of group 0 lies. It makes a lost stripe look decodable, and reports a commit that does not exist.
  * late_write.pml has the epochs that bind an accept to its evidence.
@@ -18,7 +20,12 @@
  *   4. A ballot gives up a new write of 2 stripes only for an old one that keeps 2, whatever commits still arrive.
  *   5. A ballot proposes a state if all groups answer. For a put it also does so without one, unless that
  *      group can still rule out that the put is chosen.
- *   6. No ballot revokes a write that was acknowledged before its prepare.
+ *   6. No ballot revokes a write that was acknowledged before its prepare, while that has 2 stripes. An acknowledged
+ *      put always stays the latest, and keeps its items.
+ *   7. A state stops naming the old write only if that has fewer than 2 stripes, or if the new one was as durable as
+ *      an acknowledged write: it had 2 stripes while 3 groups had its commit.
+ *   8. A commit is undone, so that the old write returns, only if the new one has fewer than 2 stripes.
+ *   9. The old write does return if the check shows 2 of its stripes, and rules out 2 of the new one.
  *
  * configuration:
  * configuration: -DWITH_REFRESH
@@ -34,6 +41,12 @@
  * seeded-bug: SILENCE_IS_LOSS -DWITH_REFRESH the same, for a refresh
  * seeded-bug: COUNT_ERASABLE_SOURCE -DWITH_REFRESH the source of a refresh counts in groups that may still erase it
  * seeded-bug: IGNORE_COMMITS a ballot checks a write whose commit has witnesses
+ * seeded-bug: COMMIT_IS_PROVEN a write is proven by its commits alone
+ * seeded-bug: COMMIT_IS_PROVEN -DWITH_REFRESH the same, for a refresh
+ * seeded-bug: ONE_COMMIT_IS_PROVEN a write with items is proven by the commit of one group
+ * seeded-bug: RESTORE_UNVERIFIED the old write returns although the committed one may have 2 stripes
+ * seeded-bug: NEVER_RESTORE no ballot checks a finished write
+ * seeded-bug: MARK_FINISHED a finished put is marked as lost
  */
 
 #define GROUP_COUNT 4
@@ -49,14 +62,19 @@
 #define CONTAINS(set, group) ((set) >> (group) & 1)
 #define IS_READABLE(set) (COUNT(set) >= READABLE_STRIPE_COUNT)
 
-/* The states. UNFINISHED names the old write, but its commit ends it. UNVERIFIED keeps both, and LOST only the old. */
+/*
+ * The states. UNFINISHED and FINISHED name the old write, but their commit ends it. PROVEN does not name it.
+ * UNVERIFIED and RESTORED keep both, and LOST only the old. From FINISHED on, a ballot has seen a commit.
+ */
 #define NO_STATE 0
 #define OLD 1
 #define UNFINISHED 2
-#define FINISHED 3
-#define UNVERIFIED 4
-#define LOST 5
-#define ENDS_OLD(state) ((state) == UNFINISHED || (state) == FINISHED)
+#define UNVERIFIED 3
+#define LOST 4
+#define FINISHED 5
+#define PROVEN 6
+#define RESTORED 7
+#define ENDS_OLD(state) ((state) == UNFINISHED || (state) == FINISHED || (state) == PROVEN)
 #define ENDS_NEW(ballot) ((ballot) > 0 && (states[ballot] == OLD || states[ballot] == LOST))
 
 byte states[BALLOT_COUNT + 1], voters[BALLOT_COUNT + 1];
@@ -66,7 +84,7 @@ byte old_holders = ALL_GROUPS, new_holders = ALL_GROUPS;
 /* The groups that have rolled back and not caught up, and those whose accepted proposal is a copy. */
 byte recovering, copiers;
 byte rollback_count, last_ballot = 1;
-bool was_read, was_committed, was_acknowledged;
+bool was_read, was_committed, was_acknowledged, was_durable;
 
 /* Temporaries of one d_step. */
 hidden byte loop_index, adopted, reporters, committers, present, possible, source_present, source_possible, next_state;
@@ -78,7 +96,7 @@ hidden byte loop_index, adopted, reporters, committers, present, possible, sourc
 #define NEW_COMMITTERS \
 	(HAS_COMMITTED_NEW(0) | HAS_COMMITTED_NEW(1) << 1 | HAS_COMMITTED_NEW(2) << 2 | HAS_COMMITTED_NEW(3) << 3)
 
-/* Only the rules of a put depend on copiers and was_read, and only those of a refresh on old_holders. */
+/* Only the rules of a put depend on copiers and was_read. */
 #ifdef WITH_REFRESH
 #define IS_PUT false
 #else
@@ -99,7 +117,7 @@ inline commit_ballot(group, ballot) {
 	accepted[group] = MAX(accepted[group], ballot);
 	was_committed = was_committed || HAS_COMMITTED_NEW(group);
 	was_acknowledged = was_acknowledged || ballot == 1 && last_ballot == 1 && COUNT(NEW_COMMITTERS) >= WRITE_QUORUM;
-	old_holders = old_holders & ~((!IS_PUT && HAS_COMMITTED_NEW(group)) << group & new_holders);
+	old_holders = old_holders & ~(HAS_COMMITTED_NEW(group) << group & new_holders);
 	new_holders = new_holders & ~(ENDS_NEW(ballot) << group & old_holders)
 }
 
@@ -207,6 +225,56 @@ inline decide_refresh() {
 	fi
 }
 
+/* The promises report the items of their groups, or else the check does. The liar's single commit makes its group no witness. */
+#if defined(COMMIT_IS_PROVEN)
+#define IS_PROVEN (COUNT(committers) >= WRITE_QUORUM)
+#elif defined(ONE_COMMIT_IS_PROVEN)
+#define IS_PROVEN (committers != 0 && IS_READABLE(promisers & new_holders))
+#else
+#define IS_PROVEN \
+	(COUNT(committers) >= WRITE_QUORUM && (IS_READABLE(promisers & new_holders) || !skips_check && IS_READABLE(present)))
+#endif
+#if defined(RESTORE_UNVERIFIED)
+#define MAY_RESTORE true
+#elif defined(NEVER_RESTORE)
+#define MAY_RESTORE false
+#else
+#define MAY_RESTORE !IS_READABLE(possible)
+#endif
+#ifdef MARK_FINISHED
+#define RESTORED_PUT LOST
+#else
+#define RESTORED_PUT RESTORED
+#endif
+
+inline decide_finished_write() {
+	source_present = PRESENT(old_holders);
+	source_possible = CLAIMED(old_holders);
+	next_state = (states[adopted] == RESTORED -> RESTORED : FINISHED);
+	if
+	:: next_state == FINISHED && IS_PROVEN -> next_state = PROVEN
+	:: else ->
+		if
+		:: next_state == FINISHED && skips_check
+		:: else ->
+			if
+			:: IS_READABLE(present) -> next_state = FINISHED
+			:: !IS_READABLE(present) && next_state == FINISHED && MAY_RESTORE ->
+				if
+				:: !IS_READABLE(source_possible) -> next_state = PROVEN
+				:: IS_READABLE(source_possible) && IS_PUT -> next_state = RESTORED_PUT
+				:: IS_READABLE(answering & source_possible) && !IS_PUT -> next_state = OLD
+				:: else
+				fi
+			:: else
+			fi;
+			assert(!ENDS_OLD(next_state) || IS_READABLE(possible) || !IS_READABLE(source_present))
+		fi
+	fi;
+	assert(next_state != PROVEN || was_durable || !IS_READABLE(old_holders));
+	assert(ENDS_OLD(next_state) || !IS_READABLE(new_holders))
+}
+
 inline run_ballot() {
 	last_ballot++;
 	adopted = 0; reporters = 0; committers = promisers & NEW_COMMITTERS; next_state = NO_STATE;
@@ -219,12 +287,15 @@ inline run_ballot() {
 		:: else
 		fi
 	};
+	was_durable = was_durable || COUNT(NEW_COMMITTERS) >= WRITE_QUORUM && IS_READABLE(new_holders);
 	present = PRESENT(new_holders);
 	possible = CLAIMED(new_holders);
 	if
-	:: states[adopted] == OLD || states[adopted] == LOST -> next_state = states[adopted]
-	:: states[adopted] == UNFINISHED && IS_WITNESSED -> next_state = FINISHED; assert(was_committed)
-	:: states[adopted] == FINISHED -> next_state = FINISHED; assert(was_committed || IS_READABLE(new_holders))
+	:: states[adopted] == OLD || states[adopted] == LOST || states[adopted] == PROVEN -> next_state = states[adopted]
+	:: states[adopted] == UNFINISHED && IS_WITNESSED -> assert(was_committed); decide_finished_write()
+	:: states[adopted] == FINISHED || states[adopted] == RESTORED ->
+		assert(was_committed || IS_READABLE(new_holders));
+		decide_finished_write()
 	:: else ->
 		if
 #ifdef COMMIT_UNVERIFIED
@@ -246,7 +317,7 @@ inline run_ballot() {
 #endif
 		fi
 	fi;
-	assert(!was_acknowledged || next_state == FINISHED);
+	assert(!was_acknowledged || next_state >= FINISHED || !IS_PUT && !IS_READABLE(new_holders));
 	states[last_ballot] = next_state
 }
 
@@ -255,18 +326,19 @@ inline run_ballot() {
 
 proctype run_proposer() {
 	byte promisers, answering;
-	bool claims_item;
+	bool claims_item, skips_check;
 	do
 	:: atomic {
 		last_ballot < BALLOT_COUNT && recovering == 0 ->
 		select(promisers : 0 .. GROUP_COUNT);
 		select(answering : 0 .. GROUP_COUNT);
 		if :: claims_item = true :: skip fi;
+		if :: skips_check = true :: skip fi;
 		d_step {
 			promisers = OMIT_GROUP(promisers);
 			answering = OMIT_GROUP(answering);
 			run_ballot();
-			promisers = 0; answering = 0; claims_item = false
+			promisers = 0; answering = 0; claims_item = false; skips_check = false
 		}
 	}
 	od

@@ -1,15 +1,13 @@
-# A lost put that one group has committed ends its predecessor
+# A lost put that one group had committed ended its predecessor
 
-**Open. Found by** a model tester, beside [the false success of `SettleWrite`](settle-reports-lost-put-as-saved.md).
+**Fixed. Found by** a model tester, beside [the false success of `SettleWrite`](settle-reports-lost-put-as-saved.md).
 
-**Symptom.** Three sites return to snapshots, and the fourth has the commit of a put that was never acknowledged. That held for about half of the indeterminate puts in two runs with slow disks. Under a version limit of 1, the acknowledged version is "not retained", although the three sites have 12 of its shares. Reads time out, `status` fails, and `rebuild` was stopped after 551 passes. A new put heals the path. It is beyond the bound of two rolled-back groups.
+**Symptom.** Three sites returned to snapshots, and the fourth had the commit of a put that was never acknowledged. That held for about half of the indeterminate puts in two runs with slow disks. Under a version limit of 1, the acknowledged version was "not retained", although the three sites had 12 of its shares. It is beyond the bound of two rolled-back groups.
 
-**Cause.** Two witnesses of a commit finish a put. The recovery copies that commit to every group, so the records equal those of an acknowledged put.
+A refresh had the same bug, under any limit: its commit ended the source, so the acknowledged version was unreadable. A unit test asserted that result.
 
-|Option, none built|Obstacle|
-|-|-|
-|Check the items in every ballot that still finds a predecessor|A further round trip for each uncontended put|
-|Finish a put only with the commits of three groups|The recovery copies the commit to all four|
-|Check only in a ballot without a new put, and pin a predecessor that has 8 shares if the put has not|The likeliest fix. It must not mark the put as lost, because that erases the last shares of a write that may be acknowledged. A reader or node must ask for that ballot although the record is settled, and any earlier ballot drops the predecessor. It needs a change of `model/lost_write.pml`|
+**Cause.** Two witnesses of a commit made a ballot forget the replaced write. The recovery copies that commit to every group, so the records equal those of an acknowledged write.
 
-**Test.** `register.TestLostPutThatOneGroupHasCommittedEndsItsPredecessor` is expected to fail.
+**Fix.** [Only evidence of items removes the name of the replaced write](../lost-commits.md), and a ballot restores that write once its successor certainly has fewer than 8 shares.
+
+**Tests.** `register.TestLostPutThatOneGroupHasCommittedKeepsItsPredecessor` and the others in `finished_writes_test.go`, `sim.TestLostCommits` and `integration.TestLostCommitsRestoreTheAcknowledgedVersion`. The script is `_scripts/finds/partly-committed-put-ends-predecessor`.

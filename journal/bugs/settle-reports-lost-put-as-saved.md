@@ -12,4 +12,4 @@
 
 **Cost.** One round trip to the holders, beside the other checks of the ballot, if a put is repeated after its commit.
 
-**What remains** (by reading). A put that a later one has already evicted is settled as saved without a check. [The predecessor of such a put is not pinned](partly-committed-put-ends-predecessor.md).
+**Fixed later:** [a put that its own batch has evicted](evicted-lost-put-is-settled-as-saved.md), and [the predecessor of a committed put](partly-committed-put-ends-predecessor.md).

@@ -94,7 +94,7 @@ func (s *State) applyExpiry(command *Command) {
 	}
 	var kept []RetainedVersion
 	for _, version := range s.Retained {
-		if version.ExpiresAt > command.RetainedUntil || s.IsPinned(&version) {
+		if version.ExpiresAt > command.RetainedUntil || s.IsPinned(&version) || s.Predecessors.awaitsProof(&version) {
 			kept = append(kept, version)
 		} else {
 			s.Predecessors.addEvicted(&version)
@@ -120,7 +120,7 @@ func (v *Value) NewExpiry(now Timestamp) Command {
 func (s *State) FindNextExpiry() (dueAt Timestamp, isFound bool) {
 	dueAt = math.MaxUint64
 	if s.Predecessors.IsUnverified && !s.IsLost {
-		dueAt, isFound = s.Predecessors.CheckedAt+recheckInterval, true
+		dueAt, isFound = s.getRecheckTime(), true
 	}
 	for value := range s.AllVersions() {
 		if value.IsSoftDeleted() {

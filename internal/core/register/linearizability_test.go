@@ -2,6 +2,7 @@ package register
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -120,18 +121,21 @@ func (c *scriptedCluster) serveRequest(node placement.NodeID, request protocol.R
 	record, voter := c.records[node], Voter{Epoch: placement.Epoch{Number: 1 + c.epochChangeCounts[node.Group]}}
 	defer func() { c.records[node] = record }()
 	retraction := &c.retractions[node.Group%placement.StripeCount][node.Member]
+	hasItem := func(writeID sharing.WriteID) bool {
+		return slices.ContainsFunc(c.items[node], func(item Item) bool { return item.WriteID == writeID })
+	}
 	switch request := request.(type) {
 	case *StoreRequest:
 		c.items[node] = append(c.items[node], request.Item)
 		vote := &Vote{Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot), Certificate: []byte{1}}
-		new(record).ReportProposals(vote)
+		new(record).ReportProposals(vote, hasItem)
 		return vote
 	case *PrepareRequest:
 		vote := &Vote{
 			Voter: voter, IsReady: true, IsGranted: record.Prepare(request.Ballot),
 			WallTime: c.wallTimes[node.Group%placement.StripeCount], Certificate: []byte{1},
 		}
-		new(record).ReportProposals(vote)
+		new(record).ReportProposals(vote, hasItem)
 		return vote
 	case *ItemCheckRequest:
 		report := &ItemReport{Epoch: voter.Epoch}

@@ -92,6 +92,8 @@ type Vote struct {
 	Origin *Origin
 	// Committed is set if Latest is uncommitted. It has only the ballot, the value and the history.
 	Committed *Proposal
+	// HeldWrites is set with Latest. It selects the unproven writes of Latest of which the voter has an item.
+	HeldWrites NamedVersionSet
 	// RevokesWrite is true in the reply to a chosen accept if the voter's committed state [State.RevokesWriteOf] it.
 	RevokesWrite bool
 	Progress     Progress
@@ -110,6 +112,9 @@ func (v *Vote) Code(c *codec.Codec) {
 	c.Bytes(&v.Certificate)
 	codec.Optional(c, &v.Origin, (*Origin).Code)
 	codec.Optional(c, &v.Committed, (*Proposal).Code)
+	if v.Latest != nil {
+		codec.Uint(c, &v.HeldWrites)
+	}
 	v.Progress.Code(c)
 	codec.Uint(c, &v.WallTime)
 }

@@ -26,11 +26,12 @@ func listSampleMessages() []codec.Message {
 		&StoreRequest{PrepareRequest: prepare, Item: item},
 		&AcceptRequest{Path: "a/b", Proposal: proposal, Certificate: []byte{33}},
 		&Vote{Voter: voter, Role: Role{RangeVersion: 27, IsJoining: true}, IsReady: true, IsGranted: true, Floor: ballot, Latest: &proposal, Certificate: []byte{34}, Progress: Progress{35, 36, 37}},
-		&Vote{Latest: &proposal, Committed: &proposal, RevokesWrite: true},
+		&Vote{Latest: &proposal, Committed: &proposal, RevokesWrite: true, HeldWrites: 48},
 		&State{
 			Value: Value{Version: 3, IsLost: true}, Decisions: []Decision{{Tag: 44, IsUnverified: true}},
 			History: History{Predecessors: Predecessors{
 				IsRecorded: true, FirstUnfinishedVersion: 2, IsUnverified: true, CheckedAt: 47,
+				FirstUnprovenVersion: 1, IsCommitLost: true, FinishedSources: []RefreshSource{{Version: 49}},
 				Evicted: []RetainedVersion{{Value: value}},
 				Sources: []RefreshSource{{Version: 45, WriteID: writeID, RefreshedAt: 46, Locations: locations}},
 			}},

@@ -9,39 +9,56 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
-// recheckInterval is the time in microseconds between the item checks of a put that is neither verified nor lost.
-const recheckInterval Timestamp = 20_000_000
+const (
+	// recheckInterval is the time in microseconds between the item checks of a put that is neither verified nor lost.
+	recheckInterval Timestamp = 20_000_000
+	// lostCommitRecheckInterval replaces it for a finished put that is lost, whose items only other disks can return.
+	lostCommitRecheckInterval Timestamp = 3600_000_000
+)
 
-// Predecessors holds what a state needs if its unfinished writes lose their items. A write is unfinished until a
-// ballot has seen witnesses of its commit.
+// Predecessors holds what a state needs if its writes lose their items before they are acknowledged. A write is
+// unfinished until a ballot has seen witnesses of its commit, and unproven until [Proposer.isProven] holds.
 //
-// Invariant: a state with an unfinished write names the write that it replaces, unless a client has ended that
+// Invariant: a state with an unproven write names the write that it replaces, unless a client has ended that
 // version. A ballot can therefore commit any state that it adopts: see [Proposer.verifyUnfinishedWrites].
 //
-// No node keeps an item because of Evicted or Sources. [State.AllWrites] alone says which items a chosen state needs.
-// Copies share both slices, which are never modified in place.
+// No node keeps an item because of Evicted or a source. [State.AllWrites] alone says which items a chosen state needs.
+// Copies share the slices, which are never modified in place.
 type Predecessors struct {
 	// IsRecorded is false if the puts and refreshes of the state have a record format below 9.
 	IsRecorded bool
 	// FirstUnfinishedVersion is 0 if no put is unfinished. Otherwise it is 1 above the version of the last finished
 	// put. That version, and each later one below the latest, is a predecessor.
 	FirstUnfinishedVersion uint64
+	// FirstUnprovenVersion is the same for the last proven put. It is at most a nonzero FirstUnfinishedVersion.
+	FirstUnprovenVersion uint64
+	// IsCommitLost is true if the last finished put is unproven, and has fewer than 8 shares. Only then are the
+	// versions that it replaces predecessors, because nodes may have erased them.
+	IsCommitLost bool
 	// IsUnverified is true if a ballot has found no evidence of the items of the latest version. Its predecessors
 	// are then pinned: they are retained, whatever the version limit and their ExpiresAt.
 	IsUnverified bool
-	// CheckedAt is the voters' time of that ballot while IsUnverified is true, and otherwise 0.
+	// CheckedAt is the voters' time of that ballot or of the last due recheck while IsUnverified is true, or else 0.
 	CheckedAt Timestamp
-	// Evicted holds the predecessors that only a pin retains, in descending order of version.
+	// Evicted holds the versions that unproven puts replace and that at most a pin retains, in descending order.
 	Evicted []RetainedVersion
 	// Sources has one element for each version whose write is an unfinished refresh.
 	Sources []RefreshSource
+	// FinishedSources is the same for the refreshes that are finished and unproven.
+	FinishedSources []RefreshSource
 }
 
 // Code implements [codec.Message]. [History] codes IsRecorded.
 func (p *Predecessors) Code(c *codec.Codec) {
 	hasEvicted, hasSources := len(p.Evicted) > 0, len(p.Sources) > 0
-	c.Flags(&p.IsUnverified, &hasEvicted, &hasSources)
-	codec.Uint(c, &p.FirstUnfinishedVersion)
+	hasFinishedPut, hasFinishedSources := p.FirstUnprovenVersion != p.FirstUnfinishedVersion, len(p.FinishedSources) > 0
+	c.Flags(&p.IsUnverified, &hasEvicted, &hasSources, &hasFinishedPut, &hasFinishedSources, &p.IsCommitLost)
+	if codec.Uint(c, &p.FirstUnfinishedVersion); hasFinishedPut {
+		codec.Uint(c, &p.FirstUnprovenVersion)
+		c.Require(p.FirstUnprovenVersion != p.FirstUnfinishedVersion)
+	} else if p.FirstUnprovenVersion != p.FirstUnfinishedVersion { // An encoding must not write to p.
+		p.FirstUnprovenVersion = p.FirstUnfinishedVersion
+	}
 	if p.IsUnverified {
 		codec.Uint(c, &p.CheckedAt)
 	}
@@ -50,15 +67,24 @@ func (p *Predecessors) Code(c *codec.Codec) {
 		c.Require(len(p.Evicted) > 0 && len(p.Evicted) <= MaxVersionCount)
 	}
 	if hasSources {
-		codec.List(c, &p.Sources, (*RefreshSource).Code)
-		c.Require(len(p.Sources) > 0 && len(p.Sources) <= 2*MaxVersionCount+1)
+		codeSources(c, &p.Sources)
 	}
+	if hasFinishedSources {
+		codeSources(c, &p.FinishedSources)
+	}
+}
+
+func codeSources(c *codec.Codec, sources *[]RefreshSource) {
+	codec.List(c, sources, (*RefreshSource).Code)
+	c.Require(len(*sources) > 0 && len(*sources) <= maxNamedVersionCount)
 }
 
 func (p *Predecessors) isEqual(other *Predecessors) bool {
 	return p.IsRecorded == other.IsRecorded && p.FirstUnfinishedVersion == other.FirstUnfinishedVersion &&
 		p.IsUnverified == other.IsUnverified && p.CheckedAt == other.CheckedAt &&
-		slices.Equal(p.Evicted, other.Evicted) && slices.Equal(p.Sources, other.Sources)
+		p.FirstUnprovenVersion == other.FirstUnprovenVersion && p.IsCommitLost == other.IsCommitLost &&
+		slices.Equal(p.Evicted, other.Evicted) && slices.Equal(p.Sources, other.Sources) &&
+		slices.Equal(p.FinishedSources, other.FinishedSources)
 }
 
 // RefreshSource holds the fields of a [Value] that a refresh has replaced.
@@ -76,6 +102,9 @@ func (s *RefreshSource) Code(c *codec.Codec) {
 	codec.Uint(c, &s.RefreshedAt)
 	s.Locations.Code(c)
 }
+
+// maxNamedVersionCount bounds [State.AllNamedVersions].
+const maxNamedVersionCount = 2*MaxVersionCount + 1
 
 // AllNamedVersions iterates over [State.AllVersions] and the evicted predecessors, which a ballot may retain again.
 func (s *State) AllNamedVersions() iter.Seq[*Value] {
@@ -97,19 +126,34 @@ func (p *Predecessors) isUnfinished(version uint64) bool {
 	return p.FirstUnfinishedVersion != 0 && version >= p.FirstUnfinishedVersion
 }
 
+func (p *Predecessors) isUnproven(version uint64) bool {
+	return p.FirstUnprovenVersion != 0 && version >= p.FirstUnprovenVersion
+}
+
+// mustName reports whether the state must name the replaced version, because it is or may become a predecessor.
+func (p *Predecessors) mustName(version *RetainedVersion) bool {
+	return version.HasSecret() && p.isUnproven(version.Version+1)
+}
+
+// awaitsProof reports whether a finished put that is still unproven has replaced version, which then does not expire.
+// The ballot of an expiry proves that put if it can.
+func (p *Predecessors) awaitsProof(version *RetainedVersion) bool {
+	return p.mustName(version) && !p.isUnfinished(version.Version+1)
+}
+
 // isPredecessor reports whether a ballot must keep the replaced version if the latest one has lost its items.
-func (p *Predecessors) isPredecessor(version *RetainedVersion) bool {
-	return version.HasSecret() && p.isUnfinished(version.Version+1)
+func (p *Predecessors) isPredecessor(version *Value) bool {
+	return version.HasSecret() && (p.isUnfinished(version.Version+1) || p.IsCommitLost && p.isUnproven(version.Version+1))
 }
 
 // IsPinned reports whether version, an element of h.Retained, outlasts its ExpiresAt.
 func (h *History) IsPinned(version *RetainedVersion) bool {
-	return h.Predecessors.IsUnverified && h.Predecessors.isPredecessor(version)
+	return h.Predecessors.IsUnverified && h.Predecessors.isPredecessor(&version.Value)
 }
 
 // IsReplaced reports whether value, a version of s, is neither the latest nor pinned.
 func (s *State) IsReplaced(value *Value) bool {
-	return value.Version != s.Version && (!s.Predecessors.IsUnverified || !s.Predecessors.isUnfinished(value.Version+1))
+	return value.Version != s.Version && (!s.Predecessors.IsUnverified || !s.Predecessors.isPredecessor(value))
 }
 
 // hasFinishedWrite reports whether the commit of s ends the predecessors of writeID.
@@ -121,38 +165,52 @@ func (s *State) hasFinishedWrite(writeID sharing.WriteID) bool {
 // startPut makes previousVersion, the latest before a put, a predecessor.
 func (p *Predecessors) startPut(previousVersion uint64) {
 	if p.IsUnverified {
-		p.Evicted = nil // They are retained, and this put applies its own limit to them.
+		// They are retained, and this put applies its own limit to them.
+		p.Evicted = deleteFromCopy(p.Evicted, func(evicted RetainedVersion) bool { return p.isPredecessor(&evicted.Value) })
 	}
 	p.endPin()
 	p.IsRecorded = true
 	p.FirstUnfinishedVersion = cmp.Or(p.FirstUnfinishedVersion, previousVersion+1)
+	p.FirstUnprovenVersion = cmp.Or(p.FirstUnprovenVersion, previousVersion+1)
 }
 
-// finishPuts ends the predecessors of version. isLatest is true if no later version exists.
+// finishPuts ends the predecessors of version, but keeps their names. isLatest is true if no later version exists.
 func (p *Predecessors) finishPuts(version uint64, isLatest bool) {
 	if p.FirstUnfinishedVersion = version + 1; isLatest {
 		p.endPin()
 		p.FirstUnfinishedVersion = 0
 	}
-	p.Evicted = deleteFromCopy(p.Evicted, func(evicted RetainedVersion) bool { return !p.isPredecessor(&evicted) })
+	p.IsCommitLost = false
 }
 
-// addEvicted records version, which a put or an expiry has removed from the retained ones, if it is a predecessor.
+// provePuts removes the names of the versions below version, a finished one. isLatest is as for finishPuts.
+func (p *Predecessors) provePuts(version uint64, isLatest bool) {
+	if p.FirstUnprovenVersion = version + 1; isLatest {
+		p.FirstUnprovenVersion = 0
+	}
+	p.IsCommitLost = p.IsCommitLost && p.FirstUnprovenVersion != p.FirstUnfinishedVersion
+	p.Evicted = deleteFromCopy(p.Evicted, func(evicted RetainedVersion) bool { return !p.mustName(&evicted) })
+}
+
+// addEvicted records version, which a put or an expiry has removed from the retained ones, if the state must name it.
 func (p *Predecessors) addEvicted(version *RetainedVersion) {
-	if p.isPredecessor(version) {
+	if p.mustName(version) {
 		p.Evicted = p.mergeVersions(p.Evicted, []RetainedVersion{*version})
 	}
 }
 
 // mergeVersions returns both lists in descending order of version. Beyond [MaxVersionCount] it omits the lowest
-// versions, except for the lowest predecessor, which may be the only acknowledged one.
+// versions, except for the lowest one to name and the lowest predecessor. Each may be the only acknowledged one.
 func (p *Predecessors) mergeVersions(first, second []RetainedVersion) []RetainedVersion {
 	merged := slices.Concat(first, second)
 	slices.SortStableFunc(merged, func(a, b RetainedVersion) int { return cmp.Compare(b.Version, a.Version) })
 	merged = slices.CompactFunc(merged, func(a, b RetainedVersion) bool { return a.Version == b.Version })
 	for len(merged) > MaxVersionCount {
 		index := len(merged) - 1
-		if p.isPredecessor(&merged[index]) {
+		if p.mustName(&merged[index]) {
+			index--
+		}
+		if p.isPredecessor(&merged[index].Value) && (index == len(merged)-1 || !p.isPredecessor(&merged[index+1].Value)) {
 			index--
 		}
 		merged = slices.Delete(merged, index, index+1)
@@ -162,8 +220,22 @@ func (p *Predecessors) mergeVersions(first, second []RetainedVersion) []Retained
 
 // pinPredecessors retains every predecessor until a ballot verifies the latest version, or a client ends it.
 func (s *State) pinPredecessors(now Timestamp) {
-	s.setRetained(s.Predecessors.mergeVersions(s.Retained, s.Predecessors.Evicted))
-	s.Predecessors.IsUnverified, s.Predecessors.CheckedAt = true, now
+	evicted := deleteFromCopy(s.Predecessors.Evicted, func(v RetainedVersion) bool {
+		return !s.Predecessors.isPredecessor(&v.Value)
+	})
+	s.setRetained(s.Predecessors.mergeVersions(s.Retained, evicted))
+	// A new time would end the backoff of a node whose fast clock has asked for this ballot.
+	if !s.Predecessors.IsUnverified || now >= s.getRecheckTime() {
+		s.Predecessors.IsUnverified, s.Predecessors.CheckedAt = true, now
+	}
+}
+
+// getRecheckTime returns the time from which a ballot is to check the unverified latest version again.
+func (s *State) getRecheckTime() Timestamp {
+	if s.Predecessors.isUnfinished(s.Version) {
+		return s.Predecessors.CheckedAt + recheckInterval
+	}
+	return s.Predecessors.CheckedAt + lostCommitRecheckInterval
 }
 
 // unpinPredecessors undoes pinPredecessors, so that a verified put evicts what it would have evicted at first.
@@ -197,25 +269,35 @@ func (s *State) removeEndedPredecessors() {
 	predecessors := &s.Predecessors
 	if s.IsErased() {
 		predecessors.finishPuts(s.Version, true)
+		predecessors.provePuts(s.Version, true)
 	}
 	predecessors.Evicted = deleteFromCopy(predecessors.Evicted, func(v RetainedVersion) bool { return !v.HasSecret() })
-	predecessors.Sources = deleteFromCopy(predecessors.Sources, func(source RefreshSource) bool {
-		for value := range s.AllNamedVersions() {
-			if value.Version == source.Version {
-				return !value.HasSecret()
-			}
+	isEnded := func(source RefreshSource) bool { return s.findNamedWrite(source.Version) == nil }
+	predecessors.Sources = deleteFromCopy(predecessors.Sources, isEnded)
+	predecessors.FinishedSources = deleteFromCopy(predecessors.FinishedSources, isEnded)
+}
+
+// findNamedWrite returns nil unless [State.AllNamedVersions] has version with its secret.
+func (s *State) findNamedWrite(version uint64) *Value {
+	for value := range s.AllNamedVersions() {
+		if value.Version == version && value.HasSecret() {
+			return value
 		}
-		return true
-	})
+	}
+	return nil
 }
 
 // findSource returns nil unless the write of version is an unfinished refresh.
 func (p *Predecessors) findSource(version uint64) *RefreshSource {
-	index := slices.IndexFunc(p.Sources, func(source RefreshSource) bool { return source.Version == version })
+	return findSourceIn(p.Sources, version)
+}
+
+func findSourceIn(sources []RefreshSource, version uint64) *RefreshSource {
+	index := slices.IndexFunc(sources, func(source RefreshSource) bool { return source.Version == version })
 	if index < 0 {
 		return nil
 	}
-	return &p.Sources[index]
+	return &sources[index]
 }
 
 // IsUnfinishedRefresh reports whether s names the source of the write of value, one of its versions.
@@ -232,8 +314,20 @@ func (p *Predecessors) addSource(value *Value) {
 	}
 }
 
-func (p *Predecessors) removeSource(version uint64) {
-	p.Sources = deleteFromCopy(p.Sources, func(source RefreshSource) bool { return source.Version == version })
+// finishRefresh moves source, an element of p.Sources, to p.FinishedSources.
+func (p *Predecessors) finishRefresh(source RefreshSource) {
+	p.Sources = deleteSource(p.Sources, source.Version)
+	p.FinishedSources = append(slices.Clip(deleteSource(p.FinishedSources, source.Version)), source)
+}
+
+// removeSource removes source from the list that has it.
+func (p *Predecessors) removeSource(source RefreshSource) {
+	isEqual := func(other RefreshSource) bool { return other == source }
+	p.Sources, p.FinishedSources = deleteFromCopy(p.Sources, isEqual), deleteFromCopy(p.FinishedSources, isEqual)
+}
+
+func deleteSource(sources []RefreshSource, version uint64) []RefreshSource {
+	return deleteFromCopy(sources, func(source RefreshSource) bool { return source.Version == version })
 }
 
 // applyRefresh gives the version of command.PreviousWriteID, which s must have, the write of command.
@@ -245,7 +339,7 @@ func (s *State) applyRefresh(command *Command) {
 	})
 }
 
-// revertRefresh replaces the unfinished refresh writeID by its source. Every read keeps its result.
+// revertRefresh replaces the unproven refresh writeID by its source. Every read keeps its result.
 func (s *State) revertRefresh(writeID sharing.WriteID, source RefreshSource) {
 	s.updateWrite(writeID, func(value *Value) {
 		value.WriteID, value.RefreshedAt, value.Locations = source.WriteID, source.RefreshedAt, source.Locations
@@ -253,7 +347,7 @@ func (s *State) revertRefresh(writeID sharing.WriteID, source RefreshSource) {
 			value.OriginalWriteID = sharing.WriteID{}
 		}
 	})
-	s.Predecessors.removeSource(source.Version)
+	s.Predecessors.removeSource(source)
 	s.markDecision(writeID, true)
 }
 

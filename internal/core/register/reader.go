@@ -394,8 +394,8 @@ func (r *Reader) escalateRead(now time.Duration) {
 		}
 		if needsVotes {
 			r.resolveBallots()
-		} else if target != nil && !isWitnessed(target.committers) && r.layout.IsWriteQuorum(r.evidence.answered) {
-			r.requestBallot() // The unfinished write may have lost its items.
+		} else if target != nil && r.layout.IsWriteQuorum(r.evidence.answered) {
+			r.requestBallot() // An unproven write may have lost its items.
 		}
 	}
 	r.resetTimer()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
 // maxPromiseCount bounds [Record.Promises].
@@ -80,8 +81,8 @@ func (r *Record) GetLatest() *Proposal {
 	return &r.Committed
 }
 
-// ReportProposals sets the proposals of vote, a granted promise of r.
-func (r *Record) ReportProposals(vote *Vote) {
+// ReportProposals sets the proposals of vote, a granted promise of r. hasItem reports the items of the voter.
+func (r *Record) ReportProposals(vote *Vote, hasItem func(sharing.WriteID) bool) {
 	if vote.IsAbstention = r.IsAbstaining(); vote.IsAbstention {
 		return
 	}
@@ -89,6 +90,7 @@ func (r *Record) ReportProposals(vote *Vote) {
 		committed := &r.Committed.State
 		vote.Committed = &Proposal{Ballot: r.Committed.Ballot, State: State{Value: committed.Value, History: committed.History}}
 	}
+	vote.HeldWrites = vote.Latest.State.selectUnprovenWrites(hasItem)
 }
 
 // RevokesWriteOf reports whether request is a chosen accept, one of whose writes a later commit of r shows as not saved.

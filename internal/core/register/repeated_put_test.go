@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // startPartlyCommittedPut returns a put that is not acknowledged, because only the first group has its commit.
@@ -14,13 +13,18 @@ import (
 func startPartlyCommittedPut(t *testing.T, lostCount int) *lateWrite {
 	t.Helper()
 	w := startLateWrite(t)
+	w.commitInFirstGroup(lostCount)
+	return w
+}
+
+// commitInFirstGroup is startPartlyCommittedPut for any late write.
+func (w *lateWrite) commitInFirstGroup(lostCount int) {
 	w.deliverAccepts(placement.StripeCount)
 	for position := range placement.GroupSize {
 		w.serveRequest(w.layout.GetNode(0, position), NewCommitNotice(scenarioPath, &w.accept.Proposal))
 	}
 	w.restartGroups(1, 2, 3)
 	w.loseStripes(lostCount)
-	return w
 }
 
 func TestCommittedPutIsSettledOnlyWithItsItems(t *testing.T) {
@@ -35,9 +39,24 @@ func TestCommittedPutIsSettledOnlyWithItsItems(t *testing.T) {
 	}
 }
 
-func TestLostPutThatOneGroupHasCommittedEndsItsPredecessor(t *testing.T) {
-	w := startPartlyCommittedPut(t, 3)
-	state := w.commitState(t, Command{Kind: CommandFence})
-	knownbugtest.ExpectSymptom(t, "partly-committed-put-ends-predecessor", state.FindVersion(1) == nil,
-		"the retained versions are %+v", state.Retained)
+// Under a version limit of 1, the second put of the batch evicts the first.
+func TestPutThatItsBatchEvictedIsSettledOnlyWithTheItemsOfTheBatch(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		for lostCount, expected := range map[int]Status{0: StatusApplied, 3: StatusUnverified} {
+			w, evicted := startLateWrite(t), makePut(3, 20)
+			proposer := NewProposer(w, w.clusterMap, scenarioPath, 0, nil)
+			proposer.commands = []Command{evicted, w.command}
+			w.accept.Proposal.State, _ = proposer.applyCommands(new(w.records[w.layout.GetNode(0, 0)].Committed.State))
+			if isCommitted {
+				w.commitInFirstGroup(lostCount)
+			} else {
+				w.deliverAccepts(placement.StripeCount)
+				w.loseStripes(lostCount)
+			}
+			for range 2 {
+				require.Equal(t, []Outcome{{expected, 2}}, w.runBallot(evicted).Outcomes,
+					"isCommitted is %t, %d lost stripes", isCommitted, lostCount)
+			}
+		}
+	}
 }

@@ -12,7 +12,7 @@ import (
 //
 // Invariant: a ballot ends the predecessor of a write only if witnesses have committed that write, or if its
 // holders show 8 shares without the report of any one member of each group. The one exception is a source
-// that has fewer than 8 shares itself. model/lost_write.pml checks these rules.
+// that has fewer than 8 shares itself. finished_writes.go can undo the former. model/lost_write.pml checks these rules.
 
 // verification is the evidence on which one attempt of a [Proposer] to form its state relies.
 type verification struct {
@@ -66,9 +66,17 @@ func (p *Proposer) verifyWrite(value *Value) (check *itemCheck, isVerified bool)
 // write stays unfinished, because this ballot too may end without a commit.
 func (p *Proposer) verifyUnfinishedWrites(state *State) {
 	p.finishCommittedWrites(state)
+	p.removeProvenNames(state)
 	p.verifyRefresh(state, state.Version)
-	if state.HasSecret() && state.Predecessors.isUnfinished(state.Version) {
+	p.verifyFinishedRefreshes(state)
+	switch {
+	case !state.HasSecret():
+	case state.Predecessors.isUnfinished(state.Version):
 		p.verifyPuts(state)
+	default:
+		if p.verifyFinishedPut(state); state.Predecessors.IsCommitLost {
+			state.pinPredecessors(p.getVoterTime())
+		}
 	}
 	for _, source := range state.Predecessors.Sources {
 		if source.Version != state.Version {
@@ -77,7 +85,7 @@ func (p *Proposer) verifyUnfinishedWrites(state *State) {
 	}
 }
 
-// finishCommittedWrites removes the predecessors of the writes whose commit has witnesses. Nodes may have erased them.
+// finishCommittedWrites ends the predecessors of the writes whose commit has witnesses. Nodes may have erased them.
 func (p *Proposer) finishCommittedWrites(state *State) {
 	predecessors := &state.Predecessors
 	for value := range new(*state).AllNamedVersions() {
@@ -93,7 +101,7 @@ func (p *Proposer) finishCommittedWrites(state *State) {
 			predecessors.finishPuts(value.Version, value.Version == state.Version)
 		}
 		if source != nil && p.isCommitWitnessed(isRefreshFinished) {
-			predecessors.removeSource(value.Version)
+			predecessors.finishRefresh(*source)
 		}
 	}
 	state.removeEndedPredecessors()
@@ -102,14 +110,22 @@ func (p *Proposer) finishCommittedWrites(state *State) {
 // isCommitWitnessed reports whether the committed proposals of two members of a group satisfy isMatch.
 func (p *Proposer) isCommitWitnessed(isMatch func(committed *Proposal) bool) bool {
 	for stripe := range p.grantedPromises {
-		matchCount := 0
-		for _, vote := range p.grantedPromises[stripe] {
-			if vote == nil || !isMatch(vote.getCommitted()) {
-				continue
-			}
-			if matchCount++; matchCount == WitnessCount {
-				return true
-			}
+		if p.isCommitWitnessedIn(stripe, isMatch) {
+			return true
+		}
+	}
+	return false
+}
+
+// isCommitWitnessedIn is isCommitWitnessed for the primary group of stripe.
+func (p *Proposer) isCommitWitnessedIn(stripe int, isMatch func(committed *Proposal) bool) bool {
+	matchCount := 0
+	for _, vote := range p.grantedPromises[stripe] {
+		if vote == nil || !isMatch(vote.getCommitted()) {
+			continue
+		}
+		if matchCount++; matchCount == WitnessCount {
+			return true
 		}
 	}
 	return false
@@ -148,9 +164,10 @@ func (p *Proposer) verifyPuts(state *State) {
 		return
 	}
 	p.verification.unverifiedPut = check
-	var timed Command
-	p.listVoterClocks().setCommandTimes(&timed)
-	state.pinPredecessors(cmp.Or(timed.voterTime, p.prepare.Ballot.Time))
+	isDecided := p.verifyFinishedPut(state)
+	if state.pinPredecessors(p.getVoterTime()); !isDecided {
+		return // A mark would end the rechecks, and let the holders erase what the finished put has replaced.
+	}
 	for value := range new(*state).AllWrites() {
 		// The source of an unfinished refresh may have the items that the refresh lacks.
 		if !state.Predecessors.isUnfinished(value.Version) || state.IsUnfinishedRefresh(value) {
@@ -161,6 +178,13 @@ func (p *Proposer) verifyPuts(state *State) {
 			state.markDecision(value.GetPayloadWriteID(), true)
 		}
 	}
+}
+
+// getVoterTime returns the time of the voters' clocks, or else that of the ballot.
+func (p *Proposer) getVoterTime() Timestamp {
+	var timed Command
+	p.listVoterClocks().setCommandTimes(&timed)
+	return cmp.Or(timed.voterTime, p.prepare.Ballot.Time)
 }
 
 // verifyNewWrites checks the writes that the commands have added to base. It returns those that have lost a stripe,
@@ -186,6 +210,7 @@ func (p *Proposer) verifyNewWrites(state, base *State) (lostWrites []sharing.Wri
 //
 // Invariant: a ballot reports a put of its state as saved only on evidence of its items. A commit is no such
 // evidence, because the items may be lost between the commit of one group and the repetition of the command.
+// A put that its own batch has evicted is saved only with the put that evicted it.
 func (p *Proposer) verifyRepeatedPuts(state, base *State, outcomes []Outcome) {
 	for index := range p.commands {
 		command, outcome := &p.commands[index], &outcomes[index]
@@ -193,7 +218,11 @@ func (p *Proposer) verifyRepeatedPuts(state, base *State, outcomes []Outcome) {
 			continue
 		}
 		value := base.FindVersion(outcome.Version)
-		if value != nil && state.HasWrite(value.WriteID) && !p.requireItemCheck(value.WriteID, &value.Locations).isVerified() {
+		if value == nil && outcome.Version < base.Version && base.Predecessors.isUnproven(outcome.Version) {
+			value = &base.Value
+		}
+		if value != nil && (value.IsLost ||
+			state.HasWrite(value.WriteID) && !p.requireItemCheck(value.WriteID, &value.Locations).isVerified()) {
 			outcome.Status = StatusUnverified
 		}
 	}

@@ -21,6 +21,8 @@ type departureTask struct {
 	current sharing.WriteName
 	// pendingCount counts the unconfirmed tasks of the departure, which has one for each successor.
 	pendingCount *int
+	// mayBeRestored is the result of [register.State.MayRestoreWrite] for the item.
+	mayBeRestored bool
 }
 
 // isRedundant reports whether the answers so far let this member erase its item.
@@ -50,20 +52,28 @@ func (a *Agent) ConfirmDepartures(ctx context.Context) {
 			tasks,
 			func(task *departureTask, position int) bool { return position != int(task.item.Slot) },
 		)
-		var keys []placement.KeyID
+		var keys, unprovenKeys []placement.KeyID
 		for _, task := range tasks {
 			if *task.pendingCount--; *task.pendingCount > 0 {
 				continue
 			}
 			a.Replica.FinishDeparture(task.Departure, false)
-			// The write may be superseded, of which no commit notice tells a former holder. The
-			// holders of a stripe start at different ages, so that their ballots contend less.
-			if task.Age > int(task.item.Slot) && (task.current == task.WriteName || !a.Replica.IsVoter(task.Key.GetRange())) {
+			switch {
+			case task.Age <= int(task.item.Slot):
+				// The holders of a stripe start at different ages, so that their ballots contend less.
+			case task.current == task.WriteName || !a.Replica.IsVoter(task.Key.GetRange()):
+				// The write may be superseded, of which no commit notice tells a former holder.
 				keys = append(keys, task.Key)
+			case task.mayBeRestored:
+				// A ballot proves the successor, or restores the write if that is lost.
+				unprovenKeys = append(unprovenKeys, task.Key)
 			}
 		}
 		for batch := range slices.Chunk(keys, emptyBallotBatchSize) {
 			a.learnStates(ctx, batch)
+		}
+		for batch := range slices.Chunk(unprovenKeys, emptyBallotBatchSize) {
+			a.runEmptyBallots(ctx, batch)
 		}
 	}
 }
@@ -97,6 +107,7 @@ func (a *Agent) createDepartureTasks(departures []replica.Departure) (tasks []*d
 				tasks = append(tasks, &departureTask{
 					Departure: departure, item: item, stripe: stripe, holder: value.Locations[stripe].GetHolder(),
 					current: sharing.WriteName{Key: departure.Key, WriteID: value.WriteID}, pendingCount: &pendingCount,
+					mayBeRestored: committed.MayRestoreWrite(departure.WriteID),
 				})
 			}
 		}
@@ -143,10 +154,14 @@ func (a *Agent) learnStates(ctx context.Context, keys []placement.KeyID) {
 	for batch := range slices.Chunk(keys, register.MaxVoteQuerySize) {
 		unchanged = append(unchanged, a.learnLaterCommits(ctx, batch)...)
 	}
+	a.runEmptyBallots(ctx, unchanged)
+}
+
+func (a *Agent) runEmptyBallots(ctx context.Context, keys []placement.KeyID) {
 	ctx, cancel := a.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	a.RunAll(len(unchanged), func(index int) {
-		if record, err := a.Replica.GetRecord(unchanged[index]); err == nil {
+	a.RunAll(len(keys), func(index int) {
+		if record, err := a.Replica.GetRecord(keys[index]); err == nil {
 			a.Submit(ctx, record.Path, register.Command{Kind: register.CommandFence})
 		}
 	})

@@ -86,7 +86,7 @@ func (r *Replica) applyPrepare(request *register.PrepareRequest, state *keyState
 	}
 	isRepeated := record.GetFloor() == request.Ballot
 	if vote.IsGranted = record.Prepare(request.Ballot); vote.IsGranted {
-		new(*record).ReportProposals(vote) // The vote is encoded after the sync.
+		new(*record).ReportProposals(vote, r.HasItem) // The vote is encoded after the sync.
 		if record.Accepted != nil {
 			vote.Certificate, vote.Origin = r.GetCertificate(record.Accepted), r.getOrigin(record)
 		}

@@ -19,17 +19,19 @@ import (
 	"github.com/wayward-custody/sharevault/internal/server/status"
 )
 
-// firstSiteEnvironment sends the first accept to all members of site 0, and then discards every message.
+// firstSiteEnvironment sends the first accept, or with sendsCommit the first commit, to all members of site 0, and then
+// discards every message.
 type firstSiteEnvironment struct {
 	register.Environment
-	onAccept  context.CancelFunc
-	isCrashed bool
+	onAccept    context.CancelFunc
+	isCrashed   bool
+	sendsCommit bool
 }
 
 func (e *firstSiteEnvironment) Send(node placement.NodeID, call register.Call) {
-	switch {
+	switch accept, isAccept := call.(*register.AcceptRequest); {
 	case e.isCrashed:
-	case call.GetType() == protocol.TypeAccept:
+	case isAccept && accept.IsChosen == e.sendsCommit:
 		for _, voter := range listSiteNodes(0) {
 			e.Environment.Send(voter, call)
 		}
@@ -51,11 +53,18 @@ type environmentWrapper = func(register.Environment) register.Environment
 
 // loseWrites has only site 0 accept one write of each of secrets, and returns the other sites to their earlier disks.
 func (c *cluster) loseWrites(secrets secretSet, write func(ctx context.Context, path string, wrap environmentWrapper)) {
+	c.interruptWrites(secrets, false, write)
+}
+
+// interruptWrites is loseWrites. With sendsCommit, the writes are chosen, and site 0 also gets their commits.
+func (c *cluster) interruptWrites(
+	secrets secretSet, sendsCommit bool, write func(ctx context.Context, path string, wrap environmentWrapper),
+) {
 	restored := slices.Concat(listSiteNodes(1), listSiteNodes(2), listSiteNodes(3))
 	rollBackDisks := c.copyDisks(restored...)
 	for _, path := range secrets.listPaths() {
 		ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
-		crashing := &firstSiteEnvironment{onAccept: cancel}
+		crashing := &firstSiteEnvironment{onAccept: cancel, sendsCommit: sendsCommit}
 		write(ctx, path, func(environment register.Environment) register.Environment {
 			crashing.Environment = uniformEnvironment{environment}
 			return crashing
@@ -136,6 +145,32 @@ func TestLostPutsBlockNoOperation(t *testing.T) {
 		_, err = c.runRollback(c.client, rollback.Options{Prefix: "live", TargetTime: targetTime})
 		require.NoError(t, err)
 		c.verifySecrets(c.client, secrets)
+	})
+}
+
+// No client reads the paths before the holders of their first versions have asked for a ballot.
+func TestLostCommitsRestoreTheAcknowledgedVersion(t *testing.T) {
+	runCluster(t, clusterOptions{lacksWorker: true}, func(t *testing.T, c *cluster) {
+		secrets := c.createSecrets("accounts", 3, smallSecretSize)
+		c.waitUntilSettled(secrets)
+		commands := map[string]register.Command{}
+		c.interruptWrites(secrets, true, func(ctx context.Context, path string, wrap environmentWrapper) {
+			commands[path] = c.runWriter(ctx, path, generateValue(smallSecretSize), time.Now(), wrap).Command
+		})
+		c.startWorker()
+		for path, value := range secrets {
+			var previous client.Secret
+			waitUntil(t, "the first version is retained again", func() (err error) {
+				previous, err = c.client.GetVersion(t.Context(), path, 1)
+				return err
+			})
+			require.Equal(t, value, previous.Value)
+			require.Equal(t, register.StatusIndeterminate, c.getCoordinator().SettleCommand(t.Context(), path, commands[path]).Status)
+			_, err := c.client.CheckAndSet(t.Context(), path, previous.Value, 2)
+			require.NoError(t, err)
+		}
+		c.verifySecrets(c.client, secrets)
+		c.waitUntilHealthy()
 	})
 }
 
