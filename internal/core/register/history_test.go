@@ -137,7 +137,7 @@ func TestDeletionsSelectVersions(t *testing.T) {
 	absence := PutHistory{AbsentSince: f.now - 3*testSecond, AbsentUntil: f.now}
 	require.Equal(t, History{
 		DestroyedVersion: 5, DestroyedAt: f.now - testSecond, Puts: absence,
-		Predecessors: Predecessors{IsRecorded: true, FirstUnfinishedVersion: 6},
+		Predecessors: Predecessors{IsRecorded: true, FirstUnfinishedVersion: 6, FirstUnprovenVersion: 6},
 	}, f.History)
 	require.Equal(t, f.now, f.GetLastPutTime())
 	require.Empty(t, f.CustomMetadata)

@@ -219,7 +219,7 @@ func TestReadNamesTheVersionOfAnUnfinishedWriteWithoutItems(t *testing.T) {
 	require.Zero(t, w.runRead().UnreadableVersion, "the absent group may have 4 shares")
 }
 
-func TestOnlyWitnessesOfACommitEndThePredecessor(t *testing.T) {
+func TestOnlyWitnessesOfACommitPreventTheMarkOfALostPut(t *testing.T) {
 	for commitCount := range WitnessCount + 1 {
 		w, _ := startLostWrite(t, 3)
 		for position := range commitCount {
@@ -229,7 +229,7 @@ func TestOnlyWitnessesOfACommitEndThePredecessor(t *testing.T) {
 		}
 		state := w.commitState(t, Command{Kind: CommandFence})
 		require.Equal(t, commitCount < WitnessCount, state.IsLost, "%d commits in each group", commitCount)
-		require.Equal(t, commitCount < WitnessCount, state.FindVersion(1) != nil, "%d commits in each group", commitCount)
+		w.expectFirstVersion(t)
 	}
 }
 

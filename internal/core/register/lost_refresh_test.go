@@ -125,7 +125,7 @@ func TestUnfinishedRefreshIsNotRefreshed(t *testing.T) {
 	}
 }
 
-func TestBallotKeepsALostRetainedRefreshOnlyWithWitnesses(t *testing.T) {
+func TestBallotRevertsALostRetainedRefreshDespiteWitnesses(t *testing.T) {
 	for commitCount := range WitnessCount + 1 {
 		w := startLateRefresh(t, true)
 		w.deliverAccepts(placement.StripeCount)
@@ -136,7 +136,8 @@ func TestBallotKeepsALostRetainedRefreshOnlyWithWitnesses(t *testing.T) {
 			}
 		}
 		isKept := w.commitState(t, Command{Kind: CommandFence}).HasWrite(w.command.WriteID)
-		require.Equal(t, commitCount == WitnessCount, isKept, "%d commits in each group", commitCount)
+		require.False(t, isKept, "%d commits in each group", commitCount)
+		w.expectFirstVersion(t)
 	}
 }
 

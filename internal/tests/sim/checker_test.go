@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -96,7 +97,8 @@ type stripeRecord struct {
 
 func (r *writeRecord) isSuperseded() bool {
 	state := &r.path.chosen.State
-	return r.version != 0 && r.version <= state.Version && !state.HasWrite(r.id)
+	return r.version != 0 && r.version <= state.Version && !state.HasWrite(r.id) &&
+		(!r.path.isRestorable(r.id) || !state.MayRestoreWrite(r.id))
 }
 
 // checker observes the messages, disks and epochs of a run. It keeps the first violation.
@@ -280,6 +282,9 @@ func (c *checker) recordDurableItem(m *machine, id store.ID) {
 func (c *checker) checkErasedItem(m *machine, id store.ID) {
 	write := c.writes[sharing.WriteID(id)]
 	c.world.logEvent("erased on %v: write %x", m.id, write.id[:4])
+	if write.path.isRestorable(write.id) && !slices.Contains(write.path.getLostCommit().rolledBack, m.id.Group) {
+		return
+	}
 	if placement.GetPositions(write.path.key, m.id.Group).FindPosition(m.id.Member) < placement.SlotsPerStripe {
 		write.groups[m.id.Group].erasedBy = m
 		c.checkErasure(write)

@@ -117,6 +117,10 @@ func (w *world) findOrphan(m *machine) error {
 		if value == nil && slices.ContainsFunc(slices.Collect(state.AllSuccessors(write.id, 0)), isLost) {
 			continue // The item stays until its successor is verified. A node may not know its version.
 		}
+		if value == nil && write.path.getLostCommit() != nil && write.id == write.path.lostWrite.id &&
+			slices.ContainsFunc(slices.Collect(state.AllSuccessors(write.id, write.version)), isLost) {
+			continue // The group has erased its stripe of the source to which a ballot has reverted this refresh.
+		}
 		if value == nil || !value.Locations.NamesGroup(m.id.Group) && !isLost(value) {
 			return fmt.Errorf("node %v (primary: %t) keeps an obsolete item of write %x of %s", m.id, isPrimary, id[:4], write.path.name)
 		}

@@ -97,12 +97,13 @@ func (c *client) readVersion(path *pathRecord, operation *history.Operation, tim
 // checkRetention inspects the retained versions of the chosen state that follows path.chosen.
 func (c *checker) checkRetention(path *pathRecord, state *register.State) {
 	w, limit := c.world, uint64(c.world.policy.MaxVersions)
-	if len(state.Retained) > int(limit)+path.countPinnedVersions(state) {
+	if len(state.Retained) > int(limit)+c.countPinnedVersions(path, state) {
 		c.reportViolation(errDivergentState, "%s retains %d versions under a limit of %d", path.name, len(state.Retained), limit)
 	}
 	for _, version := range state.Retained {
 		previous := path.chosen.State.FindVersion(version.Version)
-		if version.HasSecret() && version.Version <= path.chosen.State.Version && (previous == nil || !previous.HasSecret()) {
+		if version.HasSecret() && version.Version <= path.chosen.State.Version && (previous == nil || !previous.HasSecret()) &&
+			(!path.isRestorable(version.WriteID) || !path.chosen.State.MayRestoreWrite(version.WriteID)) {
 			c.reportViolation(errDivergentState, "version %d of %s has returned", version.Version, path.name)
 		}
 	}
@@ -129,7 +130,7 @@ func (c *checker) checkVersionHistory(path *pathRecord, operations []history.Ope
 	if c.world.mayExpireVersions() {
 		limits.Retention = 0
 	}
-	if err := history.CheckVersions(operations, limits); err != nil {
+	if err := history.CheckVersions(path.omitReadsBeforeRestoration(operations), limits); err != nil {
 		c.reportViolation(errNotLinearizable, "%s: %v", path.name, err)
 	}
 }

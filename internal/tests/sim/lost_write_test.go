@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	// random faults begin.
 	firstLostWriteSeed = 800_000
 	lostWriteSeedCount = 100_000
+	// From firstLostCommitSeed on, the one group that keeps its stripe has also committed the write.
+	firstLostCommitSeed = 880_000
 	// groupRecoveryTime outlasts the recovery of a group without faults.
 	groupRecoveryTime = 5 * time.Second
 
@@ -50,6 +53,8 @@ type lostWrite struct {
 	predecessor sharing.WriteID
 	// isReverted is true once a chosen state has reverted the write, a refresh.
 	isReverted bool
+	// commit is nil unless one group has committed the write.
+	commit *lostCommit
 }
 
 // loseUnfinishedWrite interrupts a put or a refresh of the first path, and destroys three of its stripes. The random
@@ -66,7 +71,11 @@ func (w *world) loseUnfinishedWrite() {
 		c.runUntilReturn(history.Delete)
 	}
 	w.runFor(groupRecoveryTime)
-	if path.chosen.State.HasSecret() {
+	switch {
+	case !path.chosen.State.HasSecret():
+	case w.getScenario() >= firstLostCommitSeed:
+		w.interruptCommitRound(path)
+	default:
 		w.interruptWrite(path)
 	}
 	w.parameters, w.lossRate, w.delayRate, w.duplicateRate = parameters, network[0], network[1], network[2]
@@ -79,10 +88,7 @@ func (w *world) loseUnfinishedWrite() {
 
 // interruptWrite either delays the accepts beyond three rollbacks, or ends the writer among its accepts.
 func (w *world) interruptWrite(path *pathRecord) {
-	snapshotSizes := map[*machine]int{}
-	for _, m := range w.machines {
-		snapshotSizes[m] = m.disk.durableCount
-	}
+	snapshotSizes := w.takeSnapshots()
 	writer := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
 	isDelayed, acceptLimit, acceptCount := w.drawEvent(0.4), 1+w.random.IntN(4*placement.WriteMemberCount), 0
 	var proposed *register.State
@@ -98,23 +104,11 @@ func (w *world) interruptWrite(path *pathRecord) {
 		acceptCount++
 		writer.isDead = request.IsChosen || !isDelayed && acceptCount > acceptLimit
 	}
-	lost, name := &lostWrite{predecessor: path.chosen.State.WriteID}, counterLostPuts
-	if w.drawEvent(0.5) {
-		writer.runRequest(path, history.Put, defaultTimeout, func(history.Outcome) {})
-	} else {
-		lost.predecessor, name = drawElement(w, slices.Collect(path.chosen.State.AllWrites())).WriteID, counterLostRefreshes
-		target := refresh.Target{Path: path.name, WriteID: lost.predecessor}
-		writer.startTask(func() { _, _ = writer.newDealer().RefreshPath(context.Background(), target) })
-	}
-	w.runUntil(defaultTimeout, func() bool { return writer.isDead })
-	if writer.isDead = true; proposed == nil {
+	lost, name := w.runWriterUntilDeath(path, writer)
+	if proposed == nil {
 		return
 	}
-	for value := range proposed.AllWrites() {
-		if !path.chosen.State.HasWrite(value.WriteID) {
-			lost.id = value.WriteID
-		}
-	}
+	lost.id = findAddedWrite(proposed, &path.chosen.State)
 	if !isDelayed {
 		// The read can return the write, but ends before it asks for a ballot.
 		reader := &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}
@@ -129,24 +123,60 @@ func (w *world) interruptWrite(path *pathRecord) {
 	w.rollBackStripes(path, snapshotSizes, isDelayed)
 }
 
+// takeSnapshots returns the size of each disk.
+func (w *world) takeSnapshots() (snapshotSizes map[*machine]int) {
+	snapshotSizes = map[*machine]int{}
+	for _, m := range w.machines {
+		snapshotSizes[m] = m.disk.durableCount
+	}
+	return snapshotSizes
+}
+
+// runWriterUntilDeath has writer put or refresh path. The result lacks its id.
+func (w *world) runWriterUntilDeath(path *pathRecord, writer *client) (*lostWrite, counter) {
+	lost, name := &lostWrite{predecessor: path.chosen.State.WriteID}, counterLostPuts
+	if w.drawEvent(0.5) {
+		writer.runRequest(path, history.Put, defaultTimeout, func(history.Outcome) {})
+	} else {
+		lost.predecessor, name = drawElement(w, slices.Collect(path.chosen.State.AllWrites())).WriteID, counterLostRefreshes
+		target := refresh.Target{Path: path.name, WriteID: lost.predecessor}
+		writer.startTask(func() { _, _ = writer.newDealer().RefreshPath(context.Background(), target) })
+	}
+	w.runUntil(defaultTimeout, func() bool { return writer.isDead })
+	writer.isDead = true
+	return lost, name
+}
+
+// findAddedWrite returns a write of state that base lacks, or zero.
+func findAddedWrite(state, base *register.State) (writeID sharing.WriteID) {
+	for value := range state.AllWrites() {
+		if !base.HasWrite(value.WriteID) {
+			writeID = value.WriteID
+		}
+	}
+	return writeID
+}
+
+// rollBackMachines restarts machines, which are members of one group, from snapshotSizes.
+func (w *world) rollBackMachines(machines []*machine, snapshotSizes map[*machine]int) {
+	w.restartMachines(machines, 0)
+	keptCounts := make([]int, len(machines))
+	for index, m := range machines {
+		keptCounts[index] = snapshotSizes[m]
+	}
+	w.destroyDisks(machines, keptCounts, w.listDestroyedSlots(machines, keptCounts), false)
+}
+
 // rollBackStripes returns three holders of the lost write of path to snapshotSizes: one at a time, or else two
 // groups and the share homes of a third together. Some groups then restart.
 func (w *world) rollBackStripes(path *pathRecord, snapshotSizes map[*machine]int, isSequential bool) {
 	layout := w.clusterMap.GetLayout(path.key)
-	rollBackMachines := func(machines []*machine) {
-		w.restartMachines(machines, 0)
-		keptCounts := make([]int, len(machines))
-		for index, m := range machines {
-			keptCounts[index] = snapshotSizes[m]
-		}
-		w.destroyDisks(machines, keptCounts, w.listDestroyedSlots(machines, keptCounts), false)
-	}
 	for index, stripe := range w.random.Perm(placement.StripeCount)[1:] {
 		members := placement.AllMembers
 		if index == 0 && !isSequential {
 			members = layout.Positions[stripe].GetShareMembers()
 		}
-		if rollBackMachines(w.listMachines(layout.Primaries[stripe], members)); isSequential {
+		if w.rollBackMachines(w.listMachines(layout.Primaries[stripe], members), snapshotSizes); isSequential {
 			w.runFor(groupRecoveryTime)
 		}
 	}
@@ -163,6 +193,13 @@ func (c *checker) checkLostWrite(path *pathRecord, state *register.State) {
 		if state.Predecessors.IsUnverified {
 			c.world.counters[counterUnverifiedPuts]++
 		}
+		if state.Predecessors.IsCommitLost {
+			c.reportViolation(errDivergentState, "a finished put of %s counts as lost", path.name)
+		}
+		return
+	}
+	if lost.commit != nil {
+		c.checkLostCommit(path, state)
 		return
 	}
 	value, write := state.FindWrite(lost.id), c.writes[lost.id]
@@ -188,6 +225,10 @@ func (c *checker) checkLostWrite(path *pathRecord, state *register.State) {
 func (w *world) checkLostWriteDecision() {
 	for _, path := range w.paths {
 		state := &path.chosen.State
+		if path.getLostCommit() != nil {
+			w.waitForConvergence(func() error { return cmp.Or(path.findUnrestoredWrite(w.checker.writes), w.findDivergence()) })
+			continue
+		}
 		if path.lostWrite == nil || !state.Predecessors.IsUnverified {
 			continue
 		}
@@ -207,16 +248,29 @@ func (p *pathRecord) isLostVersion(value *register.Value) bool {
 }
 
 // countPinnedVersions returns the number of retained versions of state that are, or were, pinned.
-func (p *pathRecord) countPinnedVersions(state *register.State) (count int) {
+func (c *checker) countPinnedVersions(p *pathRecord, state *register.State) (count int) {
 	for index := range state.Retained {
 		version := &state.Retained[index]
-		// The ballot that pins a version can also end the pin.
-		isPredecessor := slices.ContainsFunc(state.Decisions, func(decision register.Decision) bool {
-			return decision.IsUnverified && decision.Version > version.Version
-		})
-		if isPredecessor || state.IsPinned(version) || slices.Contains(p.pinnedVersions, version.Version) {
+		if state.IsPinned(version) || slices.Contains(p.pinnedVersions, version.Version) || c.hasEndedPin(state, version) {
 			p.pinnedVersions, count = append(p.pinnedVersions, version.Version), count+1
 		}
 	}
 	return count
+}
+
+// hasEndedPin reports whether one ballot may have pinned version, and ended the pin by the erasure of the latest
+// version of state. The put of that version must then be unverified, and must have evicted version.
+func (c *checker) hasEndedPin(state *register.State, version *register.RetainedVersion) bool {
+	isUnverified := func(decision register.Decision) bool {
+		return decision.IsUnverified && decision.Version == state.Version
+	}
+	if !state.IsErased() || !slices.ContainsFunc(state.Decisions, isUnverified) {
+		return false
+	}
+	for _, proposed := range c.proposals {
+		if proposed.WriteID == state.WriteID && proposed.MayRestoreWrite(version.WriteID) {
+			return true
+		}
+	}
+	return false
 }

@@ -87,11 +87,17 @@ var mutations = []struct {
 		{"core/register/learner.go", "value.RefreshedAt != 0 && !committed.HasWrite(value.WriteID)", "false"},
 	}, errUnavailable},
 	{"lost write: commit a put without its predecessor", []replacement{
-		{"core/register/predecessors.go", "s.Retained, s.Predecessors.Evicted))", "s.Retained, nil))"},
+		{"core/register/predecessors.go", "mergeVersions(s.Retained, evicted))", "mergeVersions(s.Retained, evicted[:0]))"},
 	}, errErasedCurrent},
 	{"lost write: keep a refresh without items", []replacement{
 		{"core/register/verification.go", "\tp.verifyRefresh(state, state.Version)\n", ""},
 	}, errLostWriteSaved},
+	{"lost commit: prove a write without its items", []replacement{
+		{"core/register/finished_writes.go", "(p.isVerifiedByPromises(value) || ", "(true || "},
+	}, errNotConverged},
+	{"lost commit: request no ballot for a kept predecessor", []replacement{
+		{"redundancy/repair/departures.go", "case task.mayBeRestored:", "case false:"},
+	}, errNotConverged},
 	{"liar: believe each item report", []replacement{
 		{"core/register/itemcheck.go", "(reported &^ repeated).All()", "(reported &^ reported &^ repeated).All()"},
 	}, errLostWriteSaved},
@@ -217,7 +223,7 @@ func planSearch(name string, expected error) (arguments []string, failurePattern
 	firstSeed := map[string]int{
 		"rollback": firstRollbackSeed, "map change": firstMoveSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed,
 		"region": firstRegionSeed, "lost notice": firstHistoryLiarSeed + firstLostNoticeSeed,
-		"history": firstHistorySeed, "lost write": firstLostWriteSeed,
+		"history": firstHistorySeed, "lost write": firstLostWriteSeed, "lost commit": firstLostCommitSeed,
 	}[scenario]
 	seeds := fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount)
 	return []string{"-run", "^TestSeeds$", ".", "-seeds", seeds, "-max-failures", "1", "-class", expected.Error()},

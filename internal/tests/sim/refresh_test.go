@@ -193,7 +193,11 @@ func (c *checker) checkVersion(path *pathRecord, proposal register.Proposal) {
 		if earlier.Ballot.IsAbove(later.Ballot) {
 			earlier, later = later, earlier
 		}
-		if !slices.Contains(c.listLineage(later.State.WriteID), earlier.State.WriteID) {
+		earlierID := earlier.State.WriteID
+		if path.getLostCommit() != nil && earlierID == path.lostWrite.id && c.writes[earlierID].previous != nil {
+			earlierID = path.lostWrite.predecessor
+		}
+		if !slices.Contains(c.listLineage(later.State.WriteID), earlierID) {
 			c.reportViolation(errDivergentState, "value %+v of %s is no refresh of %+v", later.State.Value, path.name, earlier.State.Value)
 		}
 	}
