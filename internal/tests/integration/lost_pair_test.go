@@ -38,6 +38,8 @@ func TestSuspensionAfterTheCheckOfARemovalNeedsConsent(t *testing.T) {
 		c.verifyRefusal(c.regionClients[0], deleted.listPaths()[0])
 
 		operator.runUntil(rebalance.Change{AcceptsDataLoss: true}, nil)
+		// A commit notice that the partition has delayed can still deliver a delete, so those paths may have either state.
+		c.writeSecrets(c.client, deleted)
 		c.verifySecrets(c.client, secrets)
 	})
 }
