@@ -15,13 +15,16 @@ const (
 	// callers thus get the same rate of handshakes as near ones.
 	fullWeight          = 1000
 	halfWeightRoundTrip = 2 * time.Millisecond
+	// A flood has floodSilentCount open connections that have sent no ClientHello within silenceTime.
+	floodSilentCount = 16
+	silenceTime      = 4 * time.Second
 )
 
-// handshakeWindow counts the TLS handshakes between their first byte and the caller's answer. Their rate thus
+// handshakeWindow counts the TLS handshakes between their accept and the caller's answer. Their rate thus
 // falls when either side lacks CPU time, and is otherwise not limited. It is safe for concurrent use.
 type handshakeWindow struct {
-	maxWeight int64
-	weight    atomic.Int64
+	maxWeight           int64
+	weight, silentCount atomic.Int64
 	// released wakes the one goroutine in waitUntilOpen.
 	released chan struct{}
 }
@@ -41,38 +44,38 @@ func (w *handshakeWindow) waitUntilOpen() {
 	}
 }
 
-// trackHandshake follows a new connection. Without countsAtOnce it counts only from its first byte, so that silent
-// connections delay no other.
-func (w *handshakeWindow) trackHandshake(roundTripTime time.Duration, countsAtOnce bool) *handshake {
+// trackHandshake counts a new connection. One without input is usually from a caller that lacks CPU time, and counts
+// too. In a flood of silent connections it does not, because those would displace all others.
+func (w *handshakeWindow) trackHandshake(roundTripTime time.Duration, hasInput bool) *handshake {
 	h := &handshake{window: w, weight: 1 + int64((fullWeight-1)*halfWeightRoundTrip/(halfWeightRoundTrip+roundTripTime))}
-	if countsAtOnce {
-		h.recordRead()
+	if !hasInput && w.silentCount.Load() >= floodSilentCount {
+		h.weight = 0
 	}
+	w.weight.Add(h.weight)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.countTimer, h.silenceTimer = time.AfterFunc(maxHandshakeTime, h.stopCounting), time.AfterFunc(silenceTime, h.markSilent)
 	return h
 }
 
 // handshake is the start of one connection. Its methods are safe for concurrent use.
 type handshake struct {
 	window *handshakeWindow
-	weight int64
 
 	mutex sync.Mutex
-	// timer is nil before the first byte.
-	timer              *time.Timer
-	hasWritten, isDone bool
+	// weight is 0 once the handshake no longer counts.
+	weight                       int64
+	countTimer, silenceTimer     *time.Timer
+	hasWritten, isSilent, isDone bool
 }
 
-// recordRead follows each read. The first one starts the count, and the first after a write has the caller's answer.
+// recordRead follows each read. The first one after a write has the caller's answer.
 func (h *handshake) recordRead() {
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	switch {
-	case h.isDone:
-	case h.timer == nil:
-		h.window.weight.Add(h.weight)
-		h.timer = time.AfterFunc(maxHandshakeTime, h.endHandshake)
-	case h.hasWritten:
-		h.endHandshakeLocked()
+	hasAnswer := h.hasWritten && !h.isDone
+	h.mutex.Unlock()
+	if hasAnswer {
+		h.endHandshake()
 	}
 }
 
@@ -82,20 +85,33 @@ func (h *handshake) recordWrite() {
 	h.hasWritten = true
 }
 
-func (h *handshake) endHandshake() {
+func (h *handshake) markSilent() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.endHandshakeLocked()
+	if h.isSilent = !h.hasWritten && !h.isDone; h.isSilent {
+		h.window.silentCount.Add(1)
+	}
 }
 
-func (h *handshake) endHandshakeLocked() {
-	if h.timer != nil && !h.isDone {
-		h.timer.Stop()
-		h.window.weight.Add(-h.weight)
-		select {
-		case h.window.released <- struct{}{}:
-		default:
-		}
+func (h *handshake) stopCounting() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.window.weight.Add(-h.weight)
+	h.weight = 0
+	select {
+	case h.window.released <- struct{}{}:
+	default:
 	}
-	h.isDone = true
+}
+
+func (h *handshake) endHandshake() {
+	h.stopCounting()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.countTimer.Stop()
+	h.silenceTimer.Stop()
+	if h.isSilent {
+		h.window.silentCount.Add(-1)
+	}
+	h.isSilent, h.isDone = false, true
 }

@@ -41,17 +41,23 @@ func TestUnansweredHandshakesStopCounting(t *testing.T) {
 	})
 }
 
-func TestSilentConnectionsCountOnlyFromTheirFirstByte(t *testing.T) {
+func TestConnectionsWithoutInputCountExceptInASilentFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		window := newHandshakeWindow(1)
-		var silent []*handshake
-		for range handshakesPerProcessor {
-			silent = append(silent, window.trackHandshake(0, false))
+		startSilent := func() (started []*handshake) {
+			for range floodSilentCount {
+				started = append(started, window.trackHandshake(0, false))
+			}
+			return started
 		}
-		for _, h := range silent {
-			require.True(t, window.isOpen())
-			h.recordRead()
-		}
+		silent := startSilent()
+		require.False(t, window.isOpen())
+		time.Sleep(silenceTime + time.Nanosecond)
+		startSilent()
+		require.Len(t, fillWindow(window, 0), handshakesPerProcessor)
+		time.Sleep(maxHandshakeTime + time.Nanosecond)
+		silent[0].endHandshake()
+		startSilent()
 		require.False(t, window.isOpen())
 	})
 }

@@ -73,9 +73,7 @@ func (l *pacedListener) trackConnection(conn *net.TCPConn) *trackedConnection {
 	}
 	// The kernel reports the largest value if it has no measurement.
 	roundTripTime := time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
-	// In a storm, a connection is silent because its caller lacks CPU time.
-	started := l.handshakes.trackHandshake(roundTripTime, l.queue.isStanding || info.Bytes_received > 0)
-	return &trackedConnection{TCPConn: conn, handshake: started}
+	return &trackedConnection{TCPConn: conn, handshake: l.handshakes.trackHandshake(roundTripTime, info.Bytes_received > 0)}
 }
 
 func (l *pacedListener) updateQueue(connectionCount int) {
