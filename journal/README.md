@@ -113,6 +113,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Shedding load before callers time out](load-shedding.md)
 - [The cost of a refusal, and the queues before the limiter](cost-of-refusals.md)
 - [Refusals below admitted work, and a fair mix](refusal-priority.md)
+- [A window for reads, and one for writes](admission-windows.md)
+- [Connection storms](connection-storms.md)
 - [The gateway's own cost](gateway-cost.md)
 - [Baseline](baseline.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
