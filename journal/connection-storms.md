@@ -1,0 +1,42 @@
+# Connection storms
+
+## The problem
+
+Go's `http.Transport` dials for each HTTP/1.1 request that finds no idle connection, and closes a connection whose request times out. At 16,300 requests a second with a timeout of 2 s, it got under 1% of its reads. A handshake costs the gateway 1.0 ms and the caller 1.5 ms, so a storm needs 40 cores.
+
+Two properties of that transport decide the design. A request takes whichever connection is free first, so **a dial that waits fails nothing, and a closed one fails its request.** And the caller computes its key shares as soon as TCP connects, so only an ignored SYN is cheap for it.
+
+## The design
+
+1. A gateway accepts a connection only while fewer than 4 handshakes for each processor await their callers' answers. The rate thus falls when either side lacks CPU time, and is not limited otherwise. A handshake counts for at most 200 ms, and less if its caller is distant.
+2. Once the accept queue has stayed long for 150 ms, the backlog falls to 32, and the kernel ignores further dials. A burst that arrives sooner is accepted whole.
+3. Meanwhile writes do not wait, and their window aims lower, because each holds a connection that reads need.
+4. If most callers time out nevertheless, their queue is as long as their timeout, and each request gets a connection just in time to close it. The socket then stops listening whenever the window is full, so that dials fail before any key share.
+
+It replaces the two token buckets and the rules that closed connections. Handshakes are no cheaper: their largest part is the hybrid key exchange, which secrets need, and session tickets were already on.
+
+## What was tried
+
+One run each. "Small" is 50 nodes on 3 vCPUs and the generator on 1, and "medium" 120 nodes on 12 and the generator on 4, both on a shared machine. "Idle" is 120 nodes on 24 vCPUs of an idle machine, and the generator on 8. All runs start cold, and last 10 to 15 s.
+
+|Variant|Setting|Reads served|
+|-|-|-|
+|Before|Medium, 10,000 a second, 20 s|4%|
+|Hold excess handshakes in user space (8bc16739)|Small, 3,000|2, 5, 3%: the key shares alone saturated the caller|
+|Points 1 to 3|Medium, 10,000|100%|
+|Without point 2|The same; idle, 16,300|91%; 78% against 91%|
+|Without point 3|Medium, 10,000|100%, but 762 writes a second against 1,045|
+|Without point 4, after a pause of all gateways for 3 s|Small, 1,200|Normal after 4 s, against 1 s with it|
+|Point 4 by closing accepted connections|Medium, 10,000|Once 11% to the end: each closed dial had cost its key shares|
+|The full backlog returns as soon as the queue is short|Medium, 10,000|10, 98%, against 97, 61% with a delay of 1.2 s|
+|A handshake counts only from its first byte|Medium, 10,000|A starved caller's dials all passed. Not measured apart|
+|2 or 8 handshakes for each processor|10 and 6 vCPUs, 9,000|8: 98.7, 97.9%, against 99.8% twice. 2: no clear difference elsewhere|
+|At most 12 writes in the first 1.5 s of a storm|The same|99.9, 97.7%; not committed|
+
+Point 4 did not show a gain in cold starts: without it, those runs served 90 to 99.9%.
+
+## Costs
+
+- During a storm, a new caller or a health check waits for seconds. Before, its connection was closed.
+- Ignored dials return for up to a minute, and their handshakes take CPU time from writes for about 10 s.
+- Connections that start a handshake and never answer hold the window for 200 ms each, so 20 a second for each processor delay other new connections. Silent connections do so only for their first 4 s.
