@@ -33,4 +33,21 @@ If no member is to blame, no choice of sources helps, and a hedge needs a second
 
 ## A stopped site
 
-With a site stopped for 200 of every 250 ms, the model's read p99 is 74.5 ms, and with that site dead 73.8. Reads already avoid it, and what remains is the distance to their third group.
+With a site stopped for 200 of every 250 ms, the model's read p99 is 74.5 ms, and with that site dead 73.8. Reads already avoid it, and what remains is the distance to their third group. On 16 cores of a shared machine at 2,400/s, it was 104 ms before, and 118 and 76 after. The write p99 was 567, and then 499 and 477, and the rebuilt items fell from 1,682 to 4 and 2. Those are single runs. A put now waits for that site, and could avoid it only by a handoff.
+
+## On real processes
+
+`LOAD_FLAGS="--timeout 2s" scripts/rack-loss-benchmark BINARY DIRECTORY 100000 slow:4800:0 kill:12000:0` on 32 idle vCPUs (AMD EPYC), three alternating runs. The client bounds its dials. No answer was wrong. Cells are milliseconds.
+
+|Case|9205c026|0beec390|Target|
+|-|-|-|-|
+|Stopped members at 4,800/s: read p99 in the repair|92.7, 92.7, 88.4|54.1, **55.4**, 51.6|55|
+|The same before the rack's loss|89.9, 87.5, 85.5|53.6, 55.3, 50.4||
+|12,000/s: read p99 before the loss|1,054, 211, 200|191, 176, 163||
+|12,000/s: read p99 in the repair|620, 345, 207|**308, 197, 352**|86|
+|12,000/s: read p50 in the repair|156, 82, 61|78, 60, 66||
+
+The runs include [the writers' changes](slow-member-redundancy.md). Only the model separates the changes, and the reserve has not run on starved hosts.
+
+- **One run misses 55 ms by 0.4.** It had the most steal time of the three, 3 s. The repair adds at most 1.2 ms.
+- **12,000/s misses by far.** A read's call now waits for a batch only while its reply is still expected within 35 ms, because the distant calls set the p99. That can save at most the batch delay of 30 ms, and the p99 before the loss fell by 35 ms between the medians. In the repair the ranges overlap. The p50 is 54 to 60 ms before any loss, against a floor of 15.5, and the rate is near the capacity of 13,000 to 15,000/s. I infer that reads wait for a CPU, which no choice of sources avoids, but did not trace these runs.

@@ -15,7 +15,9 @@ The figures are from `finds/starved-nodes-spend-redundancy/run.sh` on 16 cores o
 |Votes wait 2.5 s for an epoch, not 0.5|1; 6; **676**|1; 3; 50|2,197; 740; 1,372|
 |Probes time out after 600 ms, not 400|2; 8; 0; 2|0; 0; 1; 0|277; 352; 150; 82|
 
-The import took 10.6 to 12.0 s in the first row, 11.8 to 15.6 in the next two, and 10.8 to 11.4 in the last. The first and last rows alternated in two of their runs. The burst was 64 items in the middle rows, and 128 in the last.
+The import took 10.6 to 12.0 s in the first row, 11.8 to 15.6 in the next two, and 10.8 to 11.4 in the last. The first and last rows alternated in two of their runs. The burst was 64 items in the middle rows, and 128 in the last. With the new admission (0beec390), three more runs had 0, 1 and 1 handoffs, and 0, 2 and 2 stripes without a spare.
+
+With the members stopped for 50 ms, a rack's repair on an idle machine rebuilt 39,994, 43,080 and 46,249 items before, and 26,222, 26,069 and 26,299 after. That is the rack's share of the 100,000 secrets and of the load's writes. The write p99 was 342, 336 and 326 ms before, and 330, 331 and 327 after. [The runs](reserve-shares.md#on-real-processes) also have the readers' changes.
 
 1. **Writers replaced a member for any lateness.** The plan was to limit the spares of reachable members. That could not have helped the import: a paused node counts as unreachable after 225 ms. The transport now reports silence on an open connection apart from a failure, and the budget covers both. If over half of a group is unavailable, its site is taken to have failed, so a partition still hands off at once.
 2. **Whole groups refused stores.** A log of each handoff showed 5 to 9 refusing members. The group had excluded a paused member and taken it back, and each round of those two rekeys waits for the pauses of the others.
@@ -37,7 +39,7 @@ The membership simulator, 40 seeds with 4 starved members. Cells are the longest
 
 900 ms would break the target of a new epoch within 1 s. 600 ms broke it for a member that sends but receives nothing, for which the proposer waited another 200 ms. It no longer waits for a member that reports hearing nobody.
 
-**The limit moved, and did not vanish.** I chose 600 ms knowing the test's pauses of 800 ms. Pauses from about 0.9 s should still cost a group some seconds without an epoch when they begin, until its timeouts have grown. I did not measure that.
+**The limit moved, and did not vanish.** I chose 600 ms knowing the test's pauses of 800 ms. Longer ones, by my estimate from about 0.9 s, still cost a group its epoch when they begin, until its timeouts have grown. With pauses of 1.5 s, that lasted up to 6.6 s in `TestLongerPausesLeaveAGroupWithoutAnEpoch`.
 
 ## Options for the writer
 
@@ -47,6 +49,10 @@ The membership simulator, 40 seeds with 4 starved members. Cells are the longest
 |The first spare of a stripe is free|Keeps puts fast beside slow disks, but one starved member of each group would cost most puts a repair. Not built|
 |Refuse a put while its group has no epoch|Turns a partition inside one site into failed writes. Not built|
 |**Accept 200 ms, then a budget, and always replace beyond 3 s**|Chosen. A burst of 128 items covers the puts that meet one failed machine|
+
+## Simulation
+
+4,800 new seeds of 20 scenario ranges passed, from the offset 73,000 of each. Half of them ran with a budget of 0, because a simulated client writes too little to spend it.
 
 ## Cost
 

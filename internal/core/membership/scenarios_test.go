@@ -9,6 +9,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // All durations in these tests are virtual.
@@ -111,19 +112,42 @@ func TestHostPauseCausesNoEpochChange(t *testing.T) {
 	s.requireNoNewEpoch(30 * time.Second)
 }
 
+// starveMembers pauses 4 members repeatedly for 12 s. Each runs for 200 to 500 ms between its pauses.
+func (s *simulator) starveMembers(pause time.Duration) {
+	const starvedCount = 4
+	for member := range starvedCount {
+		start, period := s.drawDuration(time.Second), pause+200*time.Millisecond+s.drawDuration(300*time.Millisecond)
+		for at := start; at < 12*time.Second; at += period {
+			s.scheduleEvent(at, func() { s.nodes[member].pausedUntil = s.now + pause })
+		}
+	}
+}
+
 // A rekey waits for each pause of its members, and the group takes no write meanwhile.
 func TestStarvedMembersCauseNoEpochChange(t *testing.T) {
-	const starvedCount, pause = 4, 800 * time.Millisecond
 	for seed := range uint64(8) {
 		s := newStartedSimulator(t, seed)
-		for member := range starvedCount {
-			start, period := s.drawDuration(time.Second), time.Second+s.drawDuration(300*time.Millisecond)
-			for at := start; at < 12*time.Second; at += period {
-				s.scheduleEvent(at, func() { s.nodes[member].pausedUntil = s.now + pause })
-			}
-		}
+		s.starveMembers(800 * time.Millisecond)
 		s.requireNoNewEpoch(15 * time.Second)
 	}
+}
+
+// Writers hand off the stripes of a group that has had no epoch for 2.5 s.
+func TestLongerPausesLeaveAGroupWithoutAnEpoch(t *testing.T) {
+	const interval = 10 * time.Millisecond
+	var longestGap time.Duration
+	for seed := range uint64(4) {
+		s := newStartedSimulator(t, seed)
+		s.starveMembers(1500 * time.Millisecond)
+		for end, activeAt := s.now+12*time.Second, s.now; s.now < end; s.runFor(interval) {
+			if view := s.nodes[placement.GroupSize-1].view; view != nil && view.IsActive() {
+				activeAt = s.now
+			}
+			longestGap = max(longestGap, s.now-activeAt)
+		}
+	}
+	knownbugtest.ExpectSymptom(t, "overload-spends-redundancy", longestGap > 2500*time.Millisecond,
+		"a healthy member has no active epoch for %v", longestGap)
 }
 
 func TestFalseDisconnectCausesNoEpochChange(t *testing.T) {
