@@ -31,6 +31,10 @@ const (
 	// burstFactor enlarges the steps of a pace that is at least as far below its limit. Their fixed cost would
 	// otherwise be most of the repair of a small node.
 	burstFactor = 4
+	// An owner takes no survey while its scan debt exceeds its budget for maxSurveyDebtTime. It forgets a debt beyond
+	// maxScanDebtTime, which could no longer protect a link.
+	maxSurveyDebtTime = 2 * time.Second
+	maxScanDebtTime   = 10 * time.Second
 )
 
 // The default budget rebuilds a node of any size up to a full one in the same time. The risk of a loss
@@ -109,6 +113,8 @@ type ownerBudget struct {
 	limiter *rate.Limiter
 	// deficit is the bytes that finished steps moved beyond their estimates. It may be negative.
 	deficit atomic.Int64
+	// scanDebt is the bytes of comparisons and surveys that have yet to be reserved.
+	scanDebt atomic.Int64
 	// mayBurst is true if burstFactor applies.
 	mayBurst atomic.Bool
 }
@@ -145,6 +151,29 @@ func (b *ownerBudget) reserveEstimate(ctx context.Context, estimate int) {
 func (b *ownerBudget) addDeficit(ctx context.Context, byteCount int) {
 	if b.deficit.Add(int64(byteCount)) > int64(b.getStepBytes()) {
 		b.reserveEstimate(ctx, 0)
+	}
+}
+
+// addScanDebt records byteCount bytes of a comparison or a survey.
+//
+// Invariant: that debt has at most one reservation at a time, of the size of a step. Steps therefore keep about half
+// of the budget, however often new epochs start scans.
+func (b *ownerBudget) addScanDebt(byteCount int) {
+	b.scanDebt.Add(min(int64(byteCount), max(int64(b.getBytesWithin(maxScanDebtTime))-b.scanDebt.Load(), 0)))
+}
+
+func (b *ownerBudget) hasScanDebt() bool { return b.scanDebt.Load() > 0 }
+
+func (b *ownerBudget) permitsSurvey() bool {
+	return b.scanDebt.Load() <= int64(b.getBytesWithin(maxSurveyDebtTime))
+}
+
+// repayScanDebt returns once there is none, or ctx has ended. Calls must not be concurrent.
+func (b *ownerBudget) repayScanDebt(ctx context.Context) {
+	for b.hasScanDebt() && ctx.Err() == nil {
+		byteCount := min(b.scanDebt.Load(), int64(max(b.getStepBytes(), 1)))
+		waitForBytes(ctx, b.runtime, b.limiter, int(byteCount), rate.InfDuration)
+		b.scanDebt.Add(-byteCount)
 	}
 }
 

@@ -9,11 +9,10 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // The budget is scaled down with the number of secrets, so that a survey takes more of it than one epoch provides.
-func TestScansOfFrequentEpochsUseUpTheRepairBudget(t *testing.T) {
+func TestScansOfFrequentEpochsLeaveBudgetForRepair(t *testing.T) {
 	const secretCount, epochDuration, epochCount, smallBudget = 300, 3 * time.Second, 20, 60_000
 	countMissingItems := func(changesEpochs bool, bytesPerSecond float64) (missingCount int) {
 		synctest.Test(t, func(t *testing.T) {
@@ -35,6 +34,27 @@ func TestScansOfFrequentEpochsUseUpTheRepairBudget(t *testing.T) {
 	}
 	require.Zero(t, countMissingItems(false, smallBudget), "missing items with one epoch")
 	require.Zero(t, countMissingItems(true, 50*smallBudget), "missing items with a larger budget")
-	missingCount := countMissingItems(true, smallBudget)
-	knownbugtest.ExpectSymptom(t, "frequent-epochs-stop-repair", missingCount > secretCount/2, "%d of %d items are missing", missingCount, secretCount)
+	require.Zero(t, countMissingItems(true, smallBudget), "missing items with frequent epochs")
+}
+
+// A requested scan inspects all keys, which outlasts each epoch.
+func TestRetainedWritesAreRepairedAlthoughNoScanFinishes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const secretCount, epochDuration, epochCount, bytesPerSecond = 300, time.Second, 200, 600_000
+		g := newGroupWithVersions(t, secretCount, 2)
+		owner := g.agents[0]
+		for _, name := range g.names[:secretCount] {
+			if g.getOwnerAgent(name.Key, placement.AllMembers) == owner {
+				g.removeItem(t, name, 0)
+			}
+		}
+		scheduler := startSchedulerWithBudget(t, owner, Budget{Pace: bytesPerSecond, Limit: bytesPerSecond})
+		scheduler.RequestScan()
+		for range epochCount {
+			time.Sleep(epochDuration)
+			require.False(t, scheduler.hasScanned(g.activeView.Load()))
+			g.installEpoch(placement.AllMembers)
+		}
+		require.Zero(t, g.countMissingItems(placement.AllMembers))
+	})
 }

@@ -45,6 +45,7 @@ func (s *Scheduler) listJobs() []*job {
 		{run: s.updateMargins, isDue: s.isMarginUpdateDue, interval: idleInterval / 2, needsEpoch: true},
 		{run: s.returnQueuedStripes, isDue: s.isReturnDue, interval: idleInterval},
 		{run: s.announceHandoffs, isDue: s.isAnnouncementDue, interval: idleInterval},
+		{run: func(ctx context.Context, _ *groupState) { s.budget.repayScanDebt(ctx) }, isDue: s.hasScanDebt},
 		{run: s.learnDueCommits, interval: learningInterval},
 		{run: s.checkHoldings, interval: holdingCheckInterval},
 		{run: s.checkFormerRanges, interval: formerRangeInterval},

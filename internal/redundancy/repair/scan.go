@@ -53,6 +53,10 @@ type scan struct {
 	stepCount   int
 	// retainedKeys holds the inspected keys that have stripes of retained writes. Those follow all latest ones.
 	retainedKeys []retainedKey
+	// overdueKeys holds the retainedKeys of an unfinished earlier scan. They get one of stepCycleLength steps, because
+	// frequent epochs let no scan reach its own. takeCount counts the calls of takeStripes in all scans.
+	overdueKeys []retainedKey
+	takeCount   int
 	// slowStripes holds the stripes that need a slow member. They share steps, so that no other stripe waits for it.
 	slowStripes []stripeID
 }
@@ -142,14 +146,15 @@ func (s *Scheduler) startScan(ctx context.Context, state *groupState) {
 	previous, requestCount, view := s.scans.latest.Load(), s.scans.requestCount.Load(), state.view
 	next := &scan{basis: state.getBasis(), scope: s.chooseScanScope(previous)}
 	next.isCovered = next.scope == scopeOwned && s.hasScanned(view)
+	takesSurvey := next.scope == scopeSuspects && state.unready == 0 && s.budget.permitsSurvey()
 	comparison := s.updateComparison(ctx, view)
-	if next.scope == scopeSuspects && state.unready == 0 {
+	if takesSurvey {
 		surveyContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 		var byteCount int
 		next.survey, byteCount = s.agent.TakeSurvey(surveyContext, view)
 		cancel()
 		comparison.addSuspects(next.survey)
-		s.budget.addDeficit(ctx, byteCount)
+		s.budget.addScanDebt(byteCount)
 	}
 	if !s.newSession(state).isCurrent() {
 		// The results are void. Unless a scan is in progress, a list for the new epoch keeps the steps busy.
@@ -167,6 +172,7 @@ func (s *Scheduler) startScan(ctx context.Context, state *groupState) {
 	})
 	if next.cursor.startFraction = uint16(view.Epoch.Nonce); previous != nil {
 		next.cursor.start = previous.cursor.getPosition()
+		next.inheritOverdueKeys(previous)
 	}
 	next.cursor.listFirstWindow()
 	if s.scans.latest.Store(next); next.scope != scopeSuspects || previous == nil {
@@ -197,12 +203,14 @@ func (s *Scheduler) newKeyCursor(listKeys func(replica.Bucket) []placement.KeyID
 	}
 }
 
+func (s *Scheduler) hasScanDebt(*groupState) bool { return s.budget.hasScanDebt() }
+
 // updateComparison compares the records of the members of view, within the budget.
 func (s *Scheduler) updateComparison(ctx context.Context, view *View) *recordComparison {
 	comparisonContext, cancel := s.runtime.WithTimeout(ctx, stepTimeout)
 	comparison, byteCount := s.agent.compareRecords(comparisonContext, view)
 	cancel()
-	s.budget.addDeficit(ctx, byteCount)
+	s.budget.addScanDebt(byteCount)
 	return comparison
 }
 
@@ -258,30 +266,48 @@ func (s *scan) takeSlowStripes(size int) (ids []stripeID) {
 func (s *scan) takeStripes(ctx context.Context, step session, minStripeCount int) []stripeID {
 	size := max(s.size.getKeyCount(), minStripeCount)
 	s.mutex.Lock()
-	isExhausted := s.isExhausted
+	s.takeCount++
+	isExhausted, isOverdueTurn := s.isExhausted, len(s.overdueKeys) > 0 && s.takeCount%stepCycleLength == 0
 	s.mutex.Unlock()
-	if isExhausted {
-		return s.takeRetainedStripes(ctx, step, size)
+	switch {
+	case isExhausted:
+		return s.takeRetainedStripes(ctx, step, &s.retainedKeys, size)
+	case isOverdueTurn:
+		return s.takeRetainedStripes(ctx, step, &s.overdueKeys, size)
 	}
 	keys := s.cursor.takeKeys(size)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isExhausted = s.isExhausted || len(keys) < size
+	if len(keys) < size {
+		s.isExhausted, s.overdueKeys = true, nil
+	}
 	return listLatestStripes(keys)
 }
 
-// takeRetainedStripes returns the stripes of the next keys that had at most size at their inspection, or of one key.
-func (s *scan) takeRetainedStripes(ctx context.Context, step session, size int) []stripeID {
+// inheritOverdueKeys must precede the first step of s. If previous still has overdueKeys, its retainedKeys are omitted, which
+// bounds the list. A later cycle of the cursor finds them again.
+func (s *scan) inheritOverdueKeys(previous *scan) {
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	// No scan overwrites an element of either list.
+	if s.overdueKeys, s.takeCount = previous.overdueKeys, previous.takeCount; len(s.overdueKeys) == 0 {
+		s.overdueKeys = previous.retainedKeys
+	}
+}
+
+// takeRetainedStripes removes the next keys of list, a field of s, that had at most size stripes at their
+// inspection, or one key. It returns their stripes.
+func (s *scan) takeRetainedStripes(ctx context.Context, step session, list *[]retainedKey, size int) []stripeID {
 	s.mutex.Lock()
 	keyCount := 0
-	for stripeCount := 0; keyCount < len(s.retainedKeys); keyCount++ {
-		if stripeCount += int(s.retainedKeys[keyCount].stripeCount); stripeCount > size && keyCount > 0 {
+	for stripeCount := 0; keyCount < len(*list); keyCount++ {
+		if stripeCount += int((*list)[keyCount].stripeCount); stripeCount > size && keyCount > 0 {
 			break
 		}
 	}
-	taken := s.retainedKeys[:keyCount]
-	if s.retainedKeys = s.retainedKeys[keyCount:]; len(s.retainedKeys) == 0 {
-		s.retainedKeys = nil
+	taken := (*list)[:keyCount]
+	if *list = (*list)[keyCount:]; len(*list) == 0 {
+		*list = nil
 	}
 	s.mutex.Unlock()
 	keys := make([]placement.KeyID, len(taken))
