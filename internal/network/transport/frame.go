@@ -39,7 +39,6 @@ type frame struct {
 	priority    Priority
 	// replySlackMilliseconds is [Slack.Reply] in a request, and otherwise 0.
 	replySlackMilliseconds uint8
-	delayed bool
 	callID                 uint32
 	body                   []byte
 }

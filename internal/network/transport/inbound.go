@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"github.com/wayward-custody/sharevault/internal/base/knob"
 	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
@@ -95,7 +94,7 @@ func (r *Request) sendResult(kind frameKind, body []byte) error {
 		}
 		return nil
 	}
-	err := r.session.sendFrame(frame{kind: kind, messageType: r.Type, priority: r.Priority, callID: r.callID, body: body, delayed: r.replySlackMilliseconds > 0})
+	err := r.session.sendFrame(frame{kind: kind, messageType: r.Type, priority: r.Priority, callID: r.callID, body: body})
 	if errors.Is(err, ErrQueueFull) || errors.Is(err, ErrBodyTooLarge) {
 		return err
 	}
@@ -154,9 +153,7 @@ func (s *inboundSession) serveFrames(credentials *identity.Credentials, maxBodyS
 func (s *inboundSession) sendFrame(f frame) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var d time.Duration
-	if f.kind == kindReply && f.delayed { d = knob.K[1]*time.Millisecond }
-	return s.enqueueLocked(f, d)
+	return s.enqueueLocked(f, 0)
 }
 
 // corkQueues defers flushes until flushBeforeRead. First it waits while the

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/wayward-custody/sharevault/internal/base/knob"
 	"context"
 	"sync/atomic"
 	"time"
@@ -51,7 +50,7 @@ func (p *syncPacer) recordSync(startedAt time.Time, duration time.Duration, batc
 	p.meanWaiterCount += (float64(waiterCount) - p.meanWaiterCount) / rateSampleCount
 	load := p.meanWaiterCount * float64(p.meanDuration) / float64(max(p.meanInterval, 1))
 	factor := syncIntervalFactor * min(max(load-minPacedLoad, 0)/(fullyPacedLoad-minPacedLoad), 1)
-	p.nextSyncAt = startedAt.Add(min(time.Duration(factor*float64(p.meanDuration)), maxSyncInterval+knob.K[4]*time.Millisecond))
+	p.nextSyncAt = startedAt.Add(min(time.Duration(factor*float64(p.meanDuration)), maxSyncInterval))
 }
 
 // waitUntilDue returns at nextSyncAt, during a bypass, or when ctx ends.
