@@ -90,9 +90,13 @@ func (e *execution) assignSlack(calls []outgoingMessage) {
 	if isVote && len(groupTimes) > placement.WriteGroupCount {
 		critical = groupTimes[placement.WriteGroupCount-1]
 	}
+	e.isSaturated = e.isSaturated && critical >= minDelayedRoundTrip
 	for index, roundTrip := range roundTrips {
 		if roundTrip > 0 {
 			calls[index].slack = divideSlack(critical-roundTrip, e.batchDelay > 0)
+			if e.isSaturated {
+				calls[index].slack = addSaturationDelay(calls[index].slack)
+			}
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (emptyAuthenticator) MayRead(string) bool                      { return tru
 func (emptyAuthenticator) MaySubmit(string, *register.Command) bool { return true }
 
 // newCannedCoordinator returns a coordinator whose nodes hold split as version 1 of benchmarkPath.
-func newCannedCoordinator(b *testing.B) (*Coordinator, *sharing.Split) {
+func newCannedCoordinator(b testing.TB) (*Coordinator, *sharing.Split) {
 	groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}}
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, len(groups)), groups)
 	require.NoError(b, err)

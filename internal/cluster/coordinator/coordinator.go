@@ -71,6 +71,7 @@ type Coordinator struct {
 	readDelay, writeDelay             quantile.Tracker
 	readTimes, voteTimes              *replytime.Tracker
 	medianReadDelay, medianWriteDelay medianDelay
+	saturation                        quantile.Tracker
 	readBudget                        register.ReadBudget
 	spareBudget                       register.SpareBudget
 	births                            birthReports
@@ -115,7 +116,8 @@ func NewWithOptions(options Options) *Coordinator {
 		authenticator: options.Authenticator, exchangeMap: options.ExchangeMap,
 		readDelay: quantile.Tracker{Options: queueingDelayOptions}, writeDelay: quantile.Tracker{Options: queueingDelayOptions},
 		readTimes: replytime.NewTracker(readMargin), voteTimes: replytime.NewTracker(voteMargin),
-		nodes: make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
+		saturation: quantile.Tracker{Options: saturationOptions},
+		nodes:      make([][placement.GroupSize]nodeHint, placement.MaxGroupCount),
 	}
 	c.medianReadDelay.median.Options, c.medianWriteDelay.median.Options = medianDelayOptions, medianDelayOptions
 	c.delegate, c.suspension.surveySlot = newDelegate(c), timing.NewSemaphore(1)
@@ -192,6 +194,7 @@ func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(reg
 	c.prepareBallot(ctx, path)
 	c.spareBudget.AdvanceTime(time.Duration(c.getUptime()))
 	execution := c.newExecution(false)
+	execution.isSaturated = c.updateSaturation()
 	writer := newWriter(execution, execution.useMap(path))
 	execution.applyCallerCheck(ctx, writer)
 	execution.runOperation(ctx, writer)
