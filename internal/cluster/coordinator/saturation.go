@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"github.com/wayward-custody/sharevault/internal/base/knob"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/quantile"
@@ -30,11 +29,6 @@ var saturationOptions = quantile.Options{
 // ballots of delegates, for which all commands of a contended path wait.
 func (c *Coordinator) updateSaturation() (isSaturated bool) {
 	readDelay, _ := c.GetReplyDelays()
-	if k := knob.K[0]; k > 0 {
-		readDelay = readDelay * 4 / k
-	} else {
-		readDelay = 0
-	}
 	c.saturation.AddSample(readDelay)
 	return readDelay > 0 && c.saturation.GetEstimate() > saturatedReadDelay
 }
