@@ -11,7 +11,7 @@ import (
 // for others, to share its packet and then its sync. See journal/saturated-writes.md.
 const (
 	// saturatedReadDelay is the median queueing of the reads' calls from which the cluster counts as saturated.
-	saturatedReadDelay = 4 * time.Millisecond
+	saturatedReadDelay = 2 * time.Millisecond
 	// saturationDelay is each of the two waits.
 	saturationDelay = 32 * time.Millisecond
 	// A step with a round trip below minDelayedRoundTrip does not wait. It would become several times longer, and
