@@ -97,6 +97,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Storage engine](storage.md)
 - [The cost of a commit](fsync.md)
 - [Syncs by deadline](sync-deadlines.md)
+- [Writes wait while reads queue](saturated-writes.md)
 - [CPU time of a node's reads and writes](node-cpu.md)
 - [The start and memory of a large node](node-start.md)
 - [Erasing items in place](erasure-in-place.md)
