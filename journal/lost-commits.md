@@ -59,4 +59,16 @@ A refresh follows the same rule. Reverting one that is merely unverified could r
 
 ## Runs
 
-The script of the bug interrupts 120 puts on real processes. Before the fix, 69 paths returned neither version. After it, none did.
+The script of the bug interrupts 120 puts on real processes. Before the fix, 69 paths returned neither version, in one run. After it, none did in three runs. The groups now detect this rollback, so the last two needed `node force-recovery`. Two further runs failed in their set-up, because `dev up` timed out before any consent.
+
+The model verifies with 1.7 and 3.8 million states. An earlier draft also verified a put with empty disks, in 12 million, which is too slow to keep.
+
+The new seeds start at 880,000 in each hundred million. The machine was saturated, so the final rules ran only 640 new seeds, not 5,000. All passed:
+
+|Seeds|Family|
+|-|-|
+|`400883000:400883300`|Lost commits, with retained versions and liars|
+|`300803000:300803100`|Lost unfinished writes, with retained versions|
+|60 each from 300,065,000, 300,565,000, 300,965,000 and 301,065,000|Retained versions: plain, without a worker, with rollbacks, with moves|
+
+Lost commits under a limit of 1 last ran in numbers before the rule for expiries: `200881000:200881300` passed.

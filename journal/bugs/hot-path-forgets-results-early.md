@@ -13,5 +13,6 @@
 |Hold commands in the delegate while 2,048 results are recent|It caps a path at 683 commands a second. A decision has only its birth, so one from a fast clock must not count as recent. This is the most promising|
 |Fence the new command instead of evicting|Each retry is born 1 s after the fence, which would then run away from the clocks|
 |Keep 6,144 decisions|An accept with an origin would exceed the 256 KiB of a request, and the bound only moves|
+|Keep 4 bytes of each evicted tag for 3 s, and delay the fence|A command that never applied could then still apply. But one that did stays indeterminate, and each ballot of a hot path grows|
 
 **Test.** `register.TestHotPathForgetsAResultBeforeItsRetentionEnds`, expected to fail.
