@@ -13,9 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wayward-custody/sharevault/internal/security/identity"
-
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 func rejectRequests(t *testing.T) func(*Request) {
