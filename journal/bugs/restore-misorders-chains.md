@@ -10,8 +10,8 @@
 
 **Fix.** The records are a second witness. If a chain that is dated earlier has a higher version of a path, a deletion of its version, or a later creation time in what may be another history, the path is named and not restored. The exit code is 4, and naming one chain restores it. Choosing the other record instead would be wrong after a wipe.
 
-**Cost.** Older chains are decoded once more. A path that was undeleted between two chains, or lost in a wipe between two of format 3, is named too.
+**Cost.** Older chains are decoded once more. A path that was undeleted or lost in a wipe between two chains of format 3 is named too. Format 4 [compares revisions](restore-omits-undeleted-secret.md).
 
-**Limit.** Behind a wrong clock, the records do not show a change of the settings alone, an undelete, or a deletion after a wipe.
+**Limit.** Behind a wrong clock, the records do not show a deletion after a wipe, and those of format 3 no undelete and no change of the settings alone.
 
 **Tests.** `migrate.TestChainsOfFormat3HideNoNewerData`, `migrate.TestSharedWrongClockHidesNoNewerData`.

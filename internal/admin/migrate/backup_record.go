@@ -28,6 +28,8 @@ type backupRecord struct {
 type provenance struct {
 	// Incarnation is that of [client.Revision]. It is a string, because JSON tools round large numbers.
 	Incarnation uint64 `json:"incarnation,omitempty,string"`
+	// RevisionNumber orders all states of one incarnation.
+	RevisionNumber uint64 `json:"revision,omitempty"`
 	// PutTime is [client.History.LastPutAt].
 	PutTime time.Time `json:"put_time,omitzero"`
 }
@@ -68,7 +70,7 @@ func readBackupRecord(ctx context.Context, store Store, path string) (*backupRec
 	deleted, isDeleted := errors.AsType[*client.DeletedError](err)
 	record := &backupRecord{
 		Path: path, Version: secret.Version, CreatedTime: secret.CreatedAt, Value: secret.Value, IsDeleted: err != nil,
-		provenance:   provenance{history.Revision.Incarnation, history.LastPutAt},
+		provenance:   provenance{history.Revision.Incarnation, history.Revision.Number, history.LastPutAt},
 		pathSettings: newPathSettings(history.Settings), destruction: newDestruction(history, deleted),
 	}
 	switch {

@@ -9,35 +9,35 @@ import (
 // Only clocks order two chains, and they may be wrong. The records are a second witness.
 //
 // Invariant: a path is restored only if no chain that the clocks call older has a state that may follow the restored
-// one. A wipe gives such records too, but looks the same unless both have incarnations.
+// one. A wipe gives such records too, but looks the same under format 3.
 
 var errContradictedOrder = fmt.Errorf("%w: a chain that is dated earlier has a later state of it, so a clock was wrong or "+
 	"the cluster had lost it; name only the directories of one chain", ErrDamagedSource)
 
 // savedVersion is what orders two records of a path.
 type savedVersion struct {
-	version, incarnation uint64
-	createdAt            time.Time
-	isDeleted            bool
-	formatVersion        int
+	version, incarnation, revision uint64
+	createdAt                      time.Time
+	isDeleted                      bool
+	formatVersion                  int
 }
 
 func newSavedVersion(stored *backupRecord, file *chainFile) savedVersion {
-	return savedVersion{stored.Version, stored.Incarnation, stored.CreatedTime, stored.IsDeleted, file.header.FormatVersion}
+	return savedVersion{
+		stored.Version, stored.Incarnation, stored.RevisionNumber, stored.CreatedTime, stored.IsDeleted, file.header.FormatVersion,
+	}
 }
 
 // mayFollow reports whether v, of a chain that is dated earlier, contradicts that order for restored.
 func (v savedVersion) mayFollow(restored savedVersion) bool {
-	hasIncarnations := v.incarnation != 0 && restored.incarnation != 0
 	isCreatedLater := !restored.createdAt.IsZero() && v.createdAt.After(restored.createdAt)
-	hasLaterNumber := v.version > restored.version || v.version == restored.version && v.isDeleted && !restored.isDeleted
 	switch {
 	case v.formatVersion < restored.formatVersion:
 		return false // The upgrade orders them.
-	case !hasIncarnations:
-		return hasLaterNumber || isCreatedLater
+	case restored.formatVersion == minSegmentFormatVersion:
+		return isCreatedLater || v.version > restored.version || v.version == restored.version && v.isDeleted && !restored.isDeleted
 	case v.incarnation == restored.incarnation:
-		return hasLaterNumber
+		return v.revision > restored.revision
 	default:
 		return isCreatedLater
 	}

@@ -43,3 +43,25 @@ func TestSharedWrongClockHidesNoNewerData(t *testing.T) {
 	c.takeBackup("slow-clocks", "", "a=2")
 	c.verifyContradiction("first", "slow-clocks")
 }
+
+func TestUndeleteBetweenTwoChainsIsRestored(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("first", "", "a=1", "b=1", "delete a")
+	c.takeBackup("second", "", "undelete a")
+	require.Equal(t, "a=1 b=1", c.describeRestore(ChainOptions{}, "first", "second"))
+}
+
+func TestSharedWrongClockHidesNoUndelete(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("first", "", "a=1", "b=1", "delete a")
+	c.getNodeTime = func(placement.NodeID) time.Time { return time.Now().Add(-year) }
+	c.takeBackup("slow-clocks", "", "undelete a")
+	c.verifyContradiction("first", "slow-clocks")
+}
+
+func TestCopyAfterAWipeFollowsAPathOfAnEarlierRelease(t *testing.T) {
+	original := savedVersion{version: 5, createdAt: time.Unix(1000, 0), formatVersion: minSegmentFormatVersion + 1}
+	copied := savedVersion{version: 1, incarnation: 7, revision: 1, createdAt: time.Unix(2000, 0), formatVersion: original.formatVersion}
+	require.False(t, original.mayFollow(copied))
+	require.True(t, copied.mayFollow(original))
+}

@@ -24,6 +24,7 @@ const (
 	versionName     = "version"
 	createdTimeName = "created_time"
 	incarnationName = "incarnation"
+	revisionName    = "revision"
 	putTimeName     = "put_time"
 )
 
@@ -32,7 +33,7 @@ var settingNames = []string{"custom_metadata", "max_versions", "cas_required"}
 
 // memberNames includes what `get --json` and a backup add.
 var memberNames = slices.Concat([]string{pathName, textName, base64Name, objectName, versionName, createdTimeName},
-	settingNames, []string{incarnationName, putTimeName})
+	settingNames, []string{incarnationName, revisionName, putTimeName})
 
 // escapePattern matches each escape of a JSON string. A match of 6 bytes is an unpaired surrogate.
 var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..|\\.`)
@@ -141,7 +142,8 @@ func (r *Record) parseJSON(text []byte) error {
 	if members[incarnationName] != nil || members[putTimeName] != nil {
 		var origin provenance
 		if json.Unmarshal(text, &origin) != nil {
-			return errors.New("incarnation or put_time is invalid, expected a decimal number in a string, and a time in RFC 3339")
+			return errors.New("incarnation, revision or put_time is invalid, expected a decimal number in a string, a number, " +
+				"and a time in RFC 3339")
 		}
 		origin.addToMetadata(&r.original)
 	}
