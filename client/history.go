@@ -31,6 +31,8 @@ type VersionInfo struct {
 	ExpiresAt time.Time
 	// IsLost is true if the put lost its items before it was acknowledged. A read of the version then refuses.
 	IsLost bool
+	// IsSuperseded is [Metadata.IsSuperseded].
+	IsSuperseded bool
 	// PutID identifies the put that created the version. See [VersionInfo.IsRollbackCopy].
 	PutID [16]byte
 }
@@ -109,6 +111,7 @@ func newVersionInfo(value *register.Value) VersionInfo {
 		Version: value.Version, CreatedAt: convertTimestamp(value.CreatedAt), PutID: value.GetPayloadWriteID(),
 		PutAt: convertOptionalTimestamp(value.PutAt), WriterTime: convertTimestamp(value.GetWriterTime()),
 		TimeError: time.Duration(value.TimeError) * time.Microsecond, IsLost: value.IsLost,
+		IsSuperseded: isSuperseded(value.GetPayloadWriteID()),
 	}
 	if !value.IsReadable() {
 		info.DeletedAt, info.Deletion = convertTimestamp(value.DeletedAt), DeletionKind(value.Deletion)

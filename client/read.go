@@ -126,6 +126,6 @@ func (c *Client) openSecret(path string, result *register.ReaderResult, includes
 		return newEmptySecret(metadata.Revision),
 			&UnreadableError{Version: value.Version, Revision: metadata.Revision, Cause: err}
 	}
-	metadata.IsSuperseded = markSuperseded(value.GetPayloadWriteID()) == value.GetPayloadWriteID()
+	metadata.IsSuperseded = isSuperseded(value.GetPayloadWriteID())
 	return Secret{Metadata: metadata, Value: envelope.Value, WriterKeyID: envelope.KeyID.String()}, nil
 }

@@ -21,6 +21,8 @@ func markSuperseded(writeID sharing.WriteID) sharing.WriteID {
 	return writeID
 }
 
+func isSuperseded(writeID sharing.WriteID) bool { return markSuperseded(writeID) == writeID }
+
 // CheckLatest returns an [ErrUnavailable] if s, the latest version of path in the cluster, is not that of its source.
 func (s *Secret) CheckLatest(path string) error {
 	if !s.IsSuperseded {

@@ -65,6 +65,10 @@ func planStep(path string, history *client.History, options *Options) (Step, err
 	case source.IsLost:
 		err = fmt.Errorf("%w: the put of version %d has lost its items; choose a time before %s",
 			ErrNotRestorable, source.Version, getPutTime(source).Format(time.RFC3339Nano))
+	case source.IsSuperseded:
+		// Reads refused at the target time, and a copy would lack the marker.
+		err = fmt.Errorf("%w: an import had reached only version %d, which is outdated in its source; "+
+			"choose a time before or after that import", ErrNotRestorable, source.Version)
 	case source.Version != latest.Version || !latest.IsReadable():
 		step.Outcome, step.SourceVersion = OutcomeRestored, source.Version
 	default:

@@ -16,8 +16,7 @@ import (
 
 type storedVersion struct {
 	client.VersionInfo
-	value        []byte
-	isSuperseded bool
+	value []byte
 }
 
 type record struct {
@@ -118,7 +117,7 @@ func (r *record) readVersion(version uint64) (client.Secret, error) {
 	if !found.IsReadable() {
 		return empty, &client.DeletedError{Metadata: metadata, DeletedAt: found.DeletedAt, Kind: found.Deletion}
 	}
-	metadata.IsSuperseded = found.isSuperseded
+	metadata.IsSuperseded = found.IsSuperseded
 	return client.Secret{Metadata: metadata, Value: bytes.Clone(found.value)}, nil
 }
 
@@ -192,7 +191,7 @@ func (s *MemoryStore) storeValue(
 		}
 		info := client.VersionInfo{
 			Version: cmp.Or(original.Version, r.getLatest().Version+1), CreatedAt: cmp.Or(original.CreatedAt, time.Now()),
-			PutAt: time.Now(),
+			PutAt: time.Now(), IsSuperseded: original.IsSuperseded,
 		}
 		if r.isPurged() {
 			r.versions = nil
@@ -200,7 +199,7 @@ func (s *MemoryStore) storeValue(
 			r.versions[0].ReplacedAt = info.PutAt
 		}
 		limit := uint64(s.getPolicyLocked().GetVersionLimit(r.settings))
-		r.versions = slices.DeleteFunc(slices.Insert(r.versions, 0, storedVersion{info, bytes.Clone(value), original.IsSuperseded}),
+		r.versions = slices.DeleteFunc(slices.Insert(r.versions, 0, storedVersion{info, bytes.Clone(value)}),
 			func(v storedVersion) bool { return info.Version-v.Version >= limit })
 		r.advanceRevision()
 		metadata = r.getMetadata(info)

@@ -2,10 +2,12 @@ package integration
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/admin/rollback"
 )
 
 func TestInterruptedImportRefusesReadsOfItsEarlierVersion(t *testing.T) {
@@ -33,5 +35,29 @@ func TestInterruptedImportRefusesReadsOfItsEarlierVersion(t *testing.T) {
 		_, err = c.client.PutImported(t.Context(), path, latest[path], client.Metadata{Version: 5}, client.Condition{Version: 4})
 		require.NoError(t, err)
 		c.verifySecrets(c.client, latest)
+	})
+}
+
+func TestRollbackRestoresNoEarlierVersionOfAnImport(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		const path = "imported"
+		c.setMaxVersions(3)
+		importVersion := func(value string, original client.Metadata) (timeAfterPut time.Time) {
+			_, err := c.client.PutImported(t.Context(), path, []byte(value), original, client.Condition{Version: original.Version - 1})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			defer time.Sleep(time.Second)
+			return time.Now()
+		}
+		duringImport := importVersion("earlier", client.Metadata{Version: 1, IsSuperseded: true})
+		afterImport := importVersion("latest", client.Metadata{Version: 2})
+		c.putValues(path, "bad")
+
+		counts, err := c.runRollback(c.client, rollback.Options{Prefix: path, TargetTime: duringImport})
+		require.ErrorIs(t, err, rollback.ErrNotRestorable)
+		require.Zero(t, counts[rollback.OutcomeRestored])
+		_, err = c.runRollback(c.client, rollback.Options{Prefix: path, TargetTime: afterImport})
+		require.NoError(t, err)
+		c.verifySecrets(c.client, secretSet{path: []byte("latest")})
 	})
 }
