@@ -35,6 +35,38 @@ One run each. "Small" is 50 nodes on 3 vCPUs and the generator on 1, and "medium
 
 Point 4 did not show a gain in cold starts: without it, those runs served 90 to 99.9%.
 
+## Result
+
+Both designs together, with 120 nodes. No answer was wrong. "Before" is the same tree without them.
+
+On the idle machine, one run of 12 s each from a cold start, at 9205c026. The closed loop served 13,500 a second, and was never refused.
+
+|Offered, a second|Reads served|In the last 5 s: reads; writes a second|Reads, if the generator shares all 32 vCPUs|
+|-|-|-|-|
+|12,000|98.6%|All; 1,970 of 2,018|17%|
+|16,300|91%|All; 2,393 of 2,727|15, 19%|
+|21,000|83%|All; 2,042 of 3,503|9%|
+
+On a shared machine, with 10 vCPUs for a capacity of 5,500 a second, and 6 for the generator:
+
+|Case|Before|After|
+|-|-|-|
+|9,000 a second: reads served in the first 8 s|80, 63%|98% in the one run whose seconds were kept|
+|The same for 30 s|Not run|97.7, 98.2, 97.9%, and no failure afterwards|
+|Closed loop of 2,400: served a second; refused reads and writes|4,427; 923, 702|5,604; 0, 451|
+|4,500 a second, Zipf 1.2: reads and writes served|90, 32%|99, 43%|
+|3,000 a second from a cold start, one site stopped for 200 of every 250 ms: refused writes|0|72; 0 after a warm-up|
+|2,000 a second, a region cut off for 4 s: refused reads and writes|584, 162|0, 370|
+|A rack's repair at 4,000 a second, beside other work: refused writes|0|165|
+|`overload-with-retries-collapses`, on 5 vCPUs: capacity|1,406, 1,146|1,124, 1,048|
+|Served there at twice that; operations that failed|1,926, 1,806; 29, 22%|2,038, 1,906; 9, 8%|
+
+## What stands in the way
+
+- **The caller's CPU time, on shared cores.** The generator started its requests 2 to 4 s late. In a profile of 16 shared vCPUs at 8,000 a second, it ran on 1.4 of them while 29% of the machine was idle, because it has the scheduler weight of one of 133 processes. No setting of the gateways served more than 22%.
+- **The cold start.** 16,300 a second need about 3,700 connections, which cost the caller 5.5 s of CPU time while it also sends. Its queue reaches 2 s first.
+- **Gateways without CPU time.** They have a node's weight too, and refuse reads while other gateways still run writes. A read target of 350 ms made writes time out in the model of a slow cluster. The runs with 300 ms served 85 and 63%, but another job had started on their cores.
+
 ## Costs
 
 - During a storm, a new caller or a health check waits for seconds. Before, its connection was closed.

@@ -7,3 +7,5 @@
 **Limits.** The simulation has no CPU limit, TLS handshakes or HTTP gateway, so its delays do not grow with the load. This shows no lasting collapse of the protocol, and does not refute one of the processes. No test shows the bug.
 
 **Later** it was reproduced with real processes, and outlasted the load. See [load shedding](../load-shedding.md#still-open).
+
+**Callers that dial without bound** collapsed at any overload, as a review by a model found: each late answer cost a handshake, and each closed dial failed a request. [A window of handshakes](../connection-storms.md) and [windows for reads and writes](../admission-windows.md) end that where the caller has CPU time. `gateway.TestStandingQueueIgnoresFurtherDialsUntilItIsServed` and `admission.TestOverloadRefusesOnlyWritesAndGivesThemWhatReadsLeave` show the rules. The first of those entries lists what is still open.
