@@ -83,8 +83,9 @@ type trackedConnection struct {
 	processedSize atomic.Uint64
 	// backlogStart is the end of the first of the latest reads that all filled their buffers, or nil.
 	backlogStart atomic.Pointer[time.Time]
-	// handshake is nil unless the connection is from [PaceListener].
-	handshake *handshake
+	// handshake and recordClose are nil unless the connection is from [PaceListener].
+	handshake   *handshake
+	recordClose func()
 }
 
 func (c *trackedConnection) Read(buffer []byte) (int, error) {
@@ -109,6 +110,7 @@ func (c *trackedConnection) Write(buffer []byte) (int, error) {
 func (c *trackedConnection) Close() error {
 	if c.handshake != nil {
 		c.handshake.endHandshake()
+		c.recordClose()
 	}
 	return c.TCPConn.Close()
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"net"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,7 +24,7 @@ const (
 
 // LoadSource is the part of [admission.Limiter] that [PaceListener] uses.
 type LoadSource interface {
-	RecordCallerBacklog()
+	RecordCallerBacklog(openCount int)
 	AreCallersTimingOut() bool
 }
 
@@ -38,6 +40,7 @@ type pacedListener struct {
 	load       LoadSource
 	handshakes *handshakeWindow
 	queue      acceptQueue
+	openCount  atomic.Int64
 }
 
 // PaceListener returns listener with a bound on its concurrent handshakes. Only one goroutine may call its Accept.
@@ -73,13 +76,17 @@ func (l *pacedListener) trackConnection(conn *net.TCPConn) *trackedConnection {
 	}
 	// The kernel reports the largest value if it has no measurement.
 	roundTripTime := time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
-	return &trackedConnection{TCPConn: conn, handshake: l.handshakes.trackHandshake(roundTripTime, info.Bytes_received > 0)}
+	l.openCount.Add(1)
+	return &trackedConnection{
+		TCPConn: conn, handshake: l.handshakes.trackHandshake(roundTripTime, info.Bytes_received > 0),
+		recordClose: sync.OnceFunc(func() { l.openCount.Add(-1) }),
+	}
 }
 
 func (l *pacedListener) updateQueue(connectionCount int) {
 	wasStanding := l.queue.isStanding
 	if l.queue.recordLength(connectionCount); l.queue.isStanding && connectionCount >= shortQueueLength {
-		l.load.RecordCallerBacklog()
+		l.load.RecordCallerBacklog(int(l.openCount.Load()))
 	}
 	switch {
 	case l.queue.isStanding && !wasStanding:

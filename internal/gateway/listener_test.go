@@ -17,7 +17,7 @@ import (
 
 type fakeLoad struct{ hasCallerBacklog, areCallersTimingOut atomic.Bool }
 
-func (l *fakeLoad) RecordCallerBacklog()      { l.hasCallerBacklog.Store(true) }
+func (l *fakeLoad) RecordCallerBacklog(int)   { l.hasCallerBacklog.Store(true) }
 func (l *fakeLoad) AreCallersTimingOut() bool { return l.areCallersTimingOut.Load() }
 
 // newStandingListener returns a listener whose accept queue is standing, and the callers' ends of that queue.
@@ -36,6 +36,7 @@ func newStandingListener(t *testing.T, load *fakeLoad) (*pacedListener, []net.Co
 	time.Sleep(standingTime)
 	requireAccept(t, listener, waiting[1])
 	require.True(t, load.hasCallerBacklog.Load())
+	require.Zero(t, listener.openCount.Load())
 	return listener, waiting[2:]
 }
 

@@ -74,7 +74,9 @@ func runWrites(t *testing.T, limiter *Limiter, writeCount int, latency time.Dura
 func TestCallerBacklogShedsOnlyWritesAndOnlyWhileItLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := NewLimiter(getNoCongestion)
-		limiter.RecordCallerBacklog()
+		limiter.RecordCallerBacklog(1000)
+		require.False(t, limiter.IsShedding(), "the connections are idle")
+		limiter.RecordCallerBacklog(0)
 		require.True(t, limiter.IsSheddingClass(ClassWrite))
 		require.False(t, limiter.IsSheddingClass(ClassRead))
 		runWrites(t, limiter, 1, sheddingTime/2)
