@@ -8,9 +8,9 @@ Two properties of that transport decide the design. A request takes whichever co
 
 ## The design
 
-1. A gateway accepts a connection only while fewer than 4 handshakes for each processor await their callers' answers. The rate thus falls when either side lacks CPU time, and is not limited otherwise. A handshake counts for at most 200 ms, and less if its caller is distant.
+1. A gateway accepts a connection only while fewer than 4 handshakes for each processor await their callers' answers. The rate thus falls when either side lacks CPU time, and is not limited otherwise. A handshake counts for at most 40 ms, or 4 ms while the gateway has few requests, and less if its caller is distant.
 2. Once the accept queue has stayed long for 150 ms, the backlog falls to 32, and the kernel ignores further dials. A burst that arrives sooner is accepted whole.
-3. Meanwhile writes do not wait, and their window aims lower, because each holds a connection that reads need.
+3. Meanwhile writes do not wait, and their window aims lower, because each holds a connection that reads need. This ends once two thirds of the connections are idle.
 4. If most callers time out nevertheless, their queue is as long as their timeout, and each request gets a connection just in time to close it. The socket then stops listening whenever the window is full, so that dials fail before any key share.
 
 It replaces the two token buckets and the rules that closed connections. Handshakes are no cheaper: their largest part is the hybrid key exchange, which secrets need, and session tickets were already on.
@@ -36,6 +36,8 @@ One run each. "Small" is 50 nodes on 3 vCPUs and the generator on 1, and "medium
 Point 4 did not show a gain in cold starts: without it, those runs served 90 to 99.9%.
 
 ## Result
+
+All figures of this entry precede two late changes: a handshake counted for up to 200 ms, which [was a bug](bugs/handshake-window-limits-new-connections.md), and point 3 lasted while repeated dials arrived, which refused writes below the capacity. The gains of those changes are not measured.
 
 Both designs together, with 120 nodes. No answer was wrong. "Before" is the same tree without them.
 
@@ -71,4 +73,4 @@ On a shared machine, with 10 vCPUs for a capacity of 5,500 a second, and 6 for t
 
 - During a storm, a new caller or a health check waits for seconds. Before, its connection was closed.
 - Ignored dials return for up to a minute, and their handshakes take CPU time from writes for about 10 s.
-- Connections that start a handshake and never answer hold the window for 200 ms each, so 20 a second for each processor delay other new connections. Silent connections do so only for their first 4 s.
+- Connections that start a handshake and never answer hold the window for 40 ms each on a busy gateway, so over 100 a second for each processor delay other new connections. So do distant callers behind a TCP proxy.

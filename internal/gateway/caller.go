@@ -109,7 +109,7 @@ func (c *trackedConnection) Write(buffer []byte) (int, error) {
 
 func (c *trackedConnection) Close() error {
 	if c.handshake != nil {
-		c.handshake.endHandshake()
+		c.handshake.stopCounting()
 		c.recordClose()
 	}
 	return c.TCPConn.Close()

@@ -11,7 +11,7 @@ import (
 // fillWindow starts handshakes until window is closed.
 func fillWindow(window *handshakeWindow, roundTripTime time.Duration) (started []*handshake) {
 	for window.isOpen() {
-		started = append(started, window.trackHandshake(roundTripTime, true))
+		started = append(started, window.trackHandshake(roundTripTime, maxBusyHandshakeTime))
 	}
 	return started
 }
@@ -27,39 +27,22 @@ func TestHandshakeCountsUntilTheCallerAnswers(t *testing.T) {
 		started[0].recordRead()
 		require.True(t, window.isOpen())
 		started[0].recordRead()
-		started[0].endHandshake()
+		started[0].stopCounting()
 		require.Len(t, fillWindow(window, 0), 1)
 	})
 }
 
-func TestUnansweredHandshakesStopCounting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		window, startedAt := newHandshakeWindow(1), time.Now()
-		fillWindow(window, 0)
-		window.waitUntilOpen()
-		require.Equal(t, maxHandshakeTime, time.Since(startedAt))
-	})
-}
-
-func TestConnectionsWithoutInputCountExceptInASilentFlood(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		window := newHandshakeWindow(1)
-		startSilent := func() (started []*handshake) {
-			for range floodSilentCount {
-				started = append(started, window.trackHandshake(0, false))
+func TestUnansweredHandshakesLeaveAMinimumRate(t *testing.T) {
+	for maxTime, expectedRate := range map[time.Duration]int{maxBusyHandshakeTime: 100, maxIdleHandshakeTime: 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			window, startedAt := newHandshakeWindow(1), time.Now()
+			for range expectedRate + 1 {
+				window.waitUntilOpen()
+				window.trackHandshake(0, maxTime)
 			}
-			return started
-		}
-		silent := startSilent()
-		require.False(t, window.isOpen())
-		time.Sleep(silenceTime + time.Nanosecond)
-		startSilent()
-		require.Len(t, fillWindow(window, 0), handshakesPerProcessor)
-		time.Sleep(maxHandshakeTime + time.Nanosecond)
-		silent[0].endHandshake()
-		startSilent()
-		require.False(t, window.isOpen())
-	})
+			require.Equal(t, time.Second, time.Since(startedAt))
+		})
+	}
 }
 
 func TestDistantCallersGetAThousandHandshakesASecondFromEachProcessor(t *testing.T) {

@@ -20,12 +20,15 @@ const (
 	standingQueueLength = 32
 	standingTime        = 150 * time.Millisecond
 	recoveryTime        = 1200 * time.Millisecond
+	// A gateway is busy from this many operations that run or wait.
+	busyOperationsPerProcessor = 16
 )
 
 // LoadSource is the part of [admission.Limiter] that [PaceListener] uses.
 type LoadSource interface {
 	RecordCallerBacklog(openCount int)
 	AreCallersTimingOut() bool
+	CountOperations() int
 }
 
 // pacedListener keeps a storm of dials from displacing the requests on established connections.
@@ -37,15 +40,20 @@ type LoadSource interface {
 // See journal/connection-storms.md.
 type pacedListener struct {
 	*tcp.Listener
-	load       LoadSource
-	handshakes *handshakeWindow
-	queue      acceptQueue
-	openCount  atomic.Int64
+	load               LoadSource
+	handshakes         *handshakeWindow
+	queue              acceptQueue
+	openCount          atomic.Int64
+	busyOperationCount int
 }
 
 // PaceListener returns listener with a bound on its concurrent handshakes. Only one goroutine may call its Accept.
 func PaceListener(listener *tcp.Listener, load LoadSource) net.Listener {
-	return &pacedListener{Listener: listener, load: load, handshakes: newHandshakeWindow(runtime.GOMAXPROCS(0))}
+	processorCount := runtime.GOMAXPROCS(0)
+	return &pacedListener{
+		Listener: listener, load: load, handshakes: newHandshakeWindow(processorCount),
+		busyOperationCount: busyOperationsPerProcessor * processorCount,
+	}
 }
 
 // Accept returns a [trackedConnection].
@@ -76,9 +84,13 @@ func (l *pacedListener) trackConnection(conn *net.TCPConn) *trackedConnection {
 	}
 	// The kernel reports the largest value if it has no measurement.
 	roundTripTime := time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+	maxTime := maxIdleHandshakeTime
+	if l.load.CountOperations() >= l.busyOperationCount || l.load.AreCallersTimingOut() {
+		maxTime = maxBusyHandshakeTime
+	}
 	l.openCount.Add(1)
 	return &trackedConnection{
-		TCPConn: conn, handshake: l.handshakes.trackHandshake(roundTripTime, info.Bytes_received > 0),
+		TCPConn: conn, handshake: l.handshakes.trackHandshake(roundTripTime, maxTime),
 		recordClose: sync.OnceFunc(func() { l.openCount.Add(-1) }),
 	}
 }

@@ -19,6 +19,7 @@ type fakeLoad struct{ hasCallerBacklog, areCallersTimingOut atomic.Bool }
 
 func (l *fakeLoad) RecordCallerBacklog(int)   { l.hasCallerBacklog.Store(true) }
 func (l *fakeLoad) AreCallersTimingOut() bool { return l.areCallersTimingOut.Load() }
+func (*fakeLoad) CountOperations() int        { return 0 }
 
 // newStandingListener returns a listener whose accept queue is standing, and the callers' ends of that queue.
 func newStandingListener(t *testing.T, load *fakeLoad) (*pacedListener, []net.Conn) {
@@ -97,7 +98,7 @@ func TestExcessDialsAreRefusedOnlyWhileCallersTimeOut(t *testing.T) {
 			require.ErrorIs(t, err, syscall.ECONNREFUSED)
 		}
 		listener.handshakes.weight.Add(-listener.handshakes.maxWeight)
-		listener.handshakes.trackHandshake(0, true).endHandshake()
+		listener.handshakes.trackHandshake(0, 0).stopCounting()
 		expected := waiting[0]
 		if areCallersTimingOut {
 			require.Eventually(t, func() bool {
