@@ -5,6 +5,7 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"sync/atomic"
 	"time"
@@ -268,13 +269,23 @@ func (c *Coordinator) probeNode(node placement.NodeID, hint *nodeHint) {
 	})
 }
 
+// recordFailedCall records in times a call that ended with err. A node with a stalled disk answers pings, so
+// only its expired calls show its delay.
+func (c *Coordinator) recordFailedCall(times *replytime.Tracker, node placement.NodeID, expectedAt time.Duration, err error) {
+	if errors.Is(err, transport.ErrCallExpired) {
+		times.AddTimeout(node, expectedAt, time.Duration(c.getUptime()))
+	} else {
+		times.CancelReply(node)
+	}
+}
+
 // probeReadTime measures a node that reads avoid.
 func (c *Coordinator) probeReadTime(node placement.NodeID, roundTrip time.Duration) {
 	expectedAt := c.runtime.GetTimeSince(c.startedAt) + roundTrip
 	c.readTimes.ExpectReply(node, expectedAt)
 	c.pool.Send(node, uint8(protocol.TypeRead), transport.PriorityClient, codec.Encode(new(register.ReadRequest)), func(_ []byte, err error) {
 		if err != nil {
-			c.readTimes.CancelReply(node)
+			c.recordFailedCall(c.readTimes, node, expectedAt, err)
 		} else {
 			c.readTimes.AddReply(node, expectedAt, c.runtime.GetTimeSince(c.startedAt))
 		}

@@ -109,8 +109,17 @@ func (t *Tracker) ExpectReply(node placement.NodeID, expectedAt time.Duration) {
 	}
 }
 
-// CancelReply records a call that ended without a reply.
+// CancelReply records a call that failed, which says nothing about the delay of node.
 func (t *Tracker) CancelReply(node placement.NodeID) { t.ensureHistory(node).dueAt.Store(0) }
+
+// AddTimeout records a call that expired at now, and whose reply was expected at expectedAt. That delay is typical
+// of node until its next reply. Otherwise each expiry would make a node that never replies look prompt.
+func (t *Tracker) AddTimeout(node placement.NodeID, expectedAt, now time.Duration) {
+	h := t.ensureHistory(node)
+	h.meanDelay.Store(int64(now - expectedAt))
+	h.lateReplyCount.Store(persistentReplyCount)
+	h.dueAt.Store(0)
+}
 
 // AddReply records a reply that arrived at now, and was expected at expectedAt.
 func (t *Tracker) AddReply(node placement.NodeID, expectedAt, now time.Duration) {
