@@ -8,4 +8,4 @@
 
 **Fix.** A handshake counts for at most 40 ms, and 4 ms while the gateway has few requests. That replaces the exception.
 
-**Test.** `gateway.TestUnansweredHandshakesLeaveAMinimumRate`.
+**Test.** `gateway.TestUnansweredHandshakesLeaveAMinimumRate`. The three cases of the script then had no failure, in one run each.
