@@ -48,6 +48,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Repair on cold disks and shared processors](repair-cold-disk.md)
 - [What status reports about repair](repair-status.md)
 - [Spares that last](spares.md)
+- [Repair beside slow members](repair-beside-slow-members.md)
 - [One slot for each spare, against a liar and against rollbacks](one-slot.md)
 - [The witnesses of a lease](lease-quorum.md)
 - [Epoch agreement and failure detection](epochs.md)

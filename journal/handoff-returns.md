@@ -94,7 +94,45 @@ returns, and the change has not run on the virtual machines.
 
 The target at this size is 1,333 stripes a second. At 16.6 ms each, that is 22 of 32 cores, before any client. On the virtual machines, 570
 background operations a second left the machines with 5 nodes 39 to 73% idle, with up to 30% steal. Each has over 200 messages, and at these rates nearly each message
-has its own packet. So no throttle reaches the target and keeps the read p99. That needs one ballot for many keys, which is a new protocol.
+has its own packet. So no throttle reaches the target and keeps the read p99. That seemed to need one ballot for many keys, which is a new protocol; [batches](#batches) do without.
 
 Some refreshes failed with `group N has N of the N items of stripe N`. The cause was not established. A return that ends between the dealer's
 reading of the record and of the items would give that error, and such a secret is listed again after 4 s.
+
+## Batches
+
+A packet and a sync cost far more than a message in them, and a review found puts of one key range 4 times cheaper if 64 run together. Each key
+keeps its ballot and its checks, so the protocol is unchanged.
+
+|Option|Result|
+|-|-|
+|**A worker starts up to 32 returns together, with one `describe` request for each node**|Built. Owners and workers both prefer keys with equal voters. On a shared machine a return cost about 4.5 ms of CPU time, by the difference to the load alone. The former figure was 16.6|
+|Batches under the former throttle (not committed)|500 to 840 a second on a noisy machine, although it already ignored single delayed probes. I attributed that to its limit of 2 ms, which the slowest of 12 groups exceeds with capacity to spare|
+|**A rate for each gateway, and a limit of 10 ms for a standing queue**|Built: 128 a second with clients, 400 without, and 4 while it delays or refuses them|
+|Each node uses its nearest gateway, at 200 a second (`c757e861`)|1,100 to 1,560 a second for the first two thirds, and then 600. A few sites hold most handoffs, so 3 gateways had the rest|
+|**Steps rotate through all gateways (`cf42c98a`)**|Built. The rate stays even until about the last quarter. A retry also reaches another gateway|
+|The first batch size, 64|Not built. Bulk jobs use 32, and a batch occupies each voter at once|
+|Batching the `describe` of a receiver, and of a former holder|Not built. The first is only for items of spares, and the second was batched already|
+
+`scripts/handoff-benchmark BINARY DIRECTORY 100000 4800 28`, 120 nodes and the generators on an idle machine with 32 vCPUs, about 20,000 handoffs, three
+alternating runs. A second generator adds 480 reads a second of secrets without a handoff. No request failed, and no answer was wrong.
+
+|Figure|`33dad620`|`9b6313c2`|Target|
+|-|-|-|-|
+|Stripes a second|304, 272, 348|864, 1,046, 967|1,333, **missed**|
+|Read p99 before the outage, ms|51, 65, 50|51, 51, and 5,000 while the host withheld CPU time||
+|Read p99 while the site catches up, ms|93, 91, 122|77, 94, 99||
+|Read p99 in the return, ms|146, 142, 103|156, 126, 146|60, **missed**|
+|The same, of secrets without a handoff|106, 93, 72|128, 118, 136||
+|Busy vCPUs in the return|23 to 26|24 to 26||
+
+So returns are 3.2 times as fast at the same CPU time, and delay unrelated reads more than before, for a third of the time. An earlier series of six runs
+is void: the host withheld about half of the CPU time, and both versions had a p99 of 250 to 5,000 ms before any outage.
+
+### What stands in the way now
+
+- **The machine is full.** With the generators it has 25 or 26 of 32 vCPUs busy under this load before any outage, and no more during the return, when queues enlarge all batches. The
+  gateways' rates would permit 1,500 a second. I did not record whether the standing queue or the signal of overload held them below that.
+- **The read p99 is above 60 ms before the first return,** at 77 to 122 ms. A fifth of the secrets then have a handed-off stripe, and a read that asks its primary group needs a second
+  round trip. In the fastest run the p99 fell with the backlog, to 68 ms at a tenth of it. A slower return thus cannot meet the target either. A reader would have to
+  ask a third group at once while a group has handoffs.
