@@ -9,6 +9,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/replytime"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // impairedCluster has a fifth site, and reports state for the first impairedCount positions of stripe 0.
@@ -17,6 +18,8 @@ type impairedCluster struct {
 	layout        placement.Layout
 	state         PeerState
 	impairedCount int
+	// isSpareImpaired adds the first spare of that stripe.
+	isSpareImpaired bool
 }
 
 func newImpairedCluster(t *testing.T, state PeerState, impairedCount int) *impairedCluster {
@@ -26,11 +29,12 @@ func newImpairedCluster(t *testing.T, state PeerState, impairedCount int) *impai
 		[]placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}})
 	require.NoError(t, err)
 	scripted.clusterMap, state.RoundTripTime = clusterMap, time.Millisecond
-	return &impairedCluster{scripted, clusterMap.GetLayout(clusterMap.HashPath(scenarioPath)), state, impairedCount}
+	return &impairedCluster{scripted, clusterMap.GetLayout(clusterMap.HashPath(scenarioPath)), state, impairedCount, false}
 }
 
 func (c *impairedCluster) isImpaired(node placement.NodeID) bool {
-	return node.Group == c.layout.Primaries[0] && getPosition(&c.layout, node) < c.impairedCount
+	position := getPosition(&c.layout, node)
+	return node.Group == c.layout.Primaries[0] && (position < c.impairedCount || c.isSpareImpaired && position == placement.SlotsPerStripe)
 }
 
 func (c *impairedCluster) GetPeerState(node placement.NodeID) PeerState {
@@ -122,6 +126,15 @@ func TestFailedMembersAreReplacedWithoutBudget(t *testing.T) {
 		require.Equal(t, testCase.expectedDisplacedCount, c.storeItems(t, time.Minute), name)
 		require.Equal(t, testCase.expectedDuration, c.now, name)
 	}
+}
+
+func TestPutWaitsForAPausedHomeAndAgainForItsSpare(t *testing.T) {
+	c := newImpairedCluster(t, PeerState{IsSuspected: true}, 1)
+	c.isSpareImpaired = true
+	c.spareBudget.chargeItems(2 * maxSpareDebt / avoidedItemCost)
+	c.storeItems(t, time.Minute)
+	knownbugtest.ExpectSymptom(t, "put-waits-for-each-paused-holder-in-turn", c.now > 2*maxStoreDelay,
+		"the stores took %v, expected one wait of %v", c.now, maxStoreDelay)
 }
 
 func TestDeadMembersCostNoBudget(t *testing.T) {
