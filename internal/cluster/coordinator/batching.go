@@ -90,11 +90,12 @@ func (e *execution) assignSlack(calls []outgoingMessage) {
 	if isVote && len(groupTimes) > placement.WriteGroupCount {
 		critical = groupTimes[placement.WriteGroupCount-1]
 	}
-	e.isSaturated = e.isSaturated && critical >= minDelayedRoundTrip
+	isSaturated := e.isSaturated.Load() && critical >= minDelayedRoundTrip
+	e.isSaturated.Store(isSaturated)
 	for index, roundTrip := range roundTrips {
 		if roundTrip > 0 {
 			calls[index].slack = divideSlack(critical-roundTrip, e.batchDelay > 0)
-			if e.isSaturated {
+			if isSaturated {
 				calls[index].slack = addSaturationDelay(calls[index].slack)
 			}
 		}

@@ -195,7 +195,7 @@ func (c *Coordinator) Write(ctx context.Context, path string, newWriter func(reg
 	c.prepareBallot(ctx, path)
 	c.spareBudget.AdvanceTime(time.Duration(c.getUptime()))
 	execution := c.newExecution(false)
-	execution.isSaturated = c.updateSaturation()
+	execution.isSaturated.Store(c.updateSaturation())
 	writer := newWriter(execution, execution.useMap(path))
 	execution.applyCallerCheck(ctx, writer)
 	execution.runOperation(ctx, writer)

@@ -39,7 +39,7 @@ func addSaturationDelay(slack transport.Slack) transport.Slack {
 
 // getDeliberateDelay returns the time by which the load lets each call of the operation take longer.
 func (e *execution) getDeliberateDelay() time.Duration {
-	if e.isSaturated {
+	if e.isSaturated.Load() {
 		return e.batchDelay + 2*saturationDelay
 	}
 	return e.batchDelay
