@@ -282,7 +282,20 @@ func (*read) ListConfirmers() []register.Confirmer { return nil }
 func (r *read) GetReadBudget() *register.ReadBudget { return &r.cluster.budget }
 func (r *read) FillRandom(buffer []byte)            { _, _ = r.cluster.random.Read(buffer) }
 
+func (*read) NewBallot(register.Timestamp) register.Ballot { return register.Ballot{} }
+func (*read) GetAuthenticator() register.Authenticator     { return emptySigner{} }
+
+// emptySigner signs the ballot that a read requests after several polls.
+type emptySigner struct{ register.Authenticator }
+
+func (emptySigner) SignMessage([]byte) (signature register.Signature, certificate []byte) {
+	return signature, nil
+}
+
 func (r *read) Send(id placement.NodeID, call register.Call) {
+	if _, isSubmission := call.(*register.SubmitRequest); isSubmission {
+		return // The cluster has no worker.
+	}
 	stripe, _ := r.secret.layout.FindStripe(id.Group)
 	r.asked[id.Group] |= 1 << r.secret.layout.Positions[stripe].FindPosition(id.Member)
 	r.callCount++

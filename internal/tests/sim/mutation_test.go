@@ -147,6 +147,7 @@ var directedTests = map[string]directedTest{
 	"map change: inherit from donors with the old map": {
 		"redundancy/catchup", "TestDonorWithThePreviousMapIsNoDonorOfAnInheritance",
 	},
+	"apply a fenced command":                      {"core/register", "TestCommandsApplyAtMostOnce"},
 	"liar: believe each item report":              {"core/register", "TestReportOfOneMemberEndsNoPredecessor"},
 	"lost group: count it as a donor":             {"redundancy/catchup", "TestRemovedGroupIsNoDonorOfAnInheritance"},
 	"region: recover from any partner":            {"redundancy/catchup", "TestGroupOfAPairWaitsForItsPartner"},
