@@ -31,7 +31,8 @@ type dispersal struct {
 	sendItem    func(node placement.NodeID, stripe int, slot sharing.Slot)
 	// farthestRoundTrip is that of the primary groups, and usualDelay the delay that any member may have.
 	farthestRoundTrip, usualDelay time.Duration
-	// acceptedDelay is minAvoidedDelay while the spare budget lasts, and otherwise maxStoreDelay.
+	// acceptedDelay is maxStoreDelay while the spare budget is exhausted and the write is not overdue, and otherwise
+	// minAvoidedDelay. A write thus waits that long only once: a second wait, for a spare, would exceed its timeout.
 	acceptedDelay time.Duration
 	// waitsForLateHomes makes every available member count as prompt.
 	waitsForLateHomes bool
@@ -106,17 +107,19 @@ func (d *dispersal) startStores() {
 }
 
 func (d *dispersal) updateAcceptedDelay() {
-	if d.acceptedDelay = minAvoidedDelay; d.environment.GetSpareBudget().isExhausted() {
+	if d.acceptedDelay = minAvoidedDelay; d.environment.GetSpareBudget().isExhausted() && !d.isOverdue() {
 		d.acceptedDelay = maxStoreDelay
 	}
 }
 
+func (d *dispersal) isOverdue() bool { return d.environment.GetElapsedTime() > maxStoreDelay }
+
 func (d *dispersal) hasBudget() bool { return d.acceptedDelay < maxStoreDelay }
 
 // chargeItems records that itemCount items avoid members that have not failed. Without budget, only
-// members beyond maxStoreDelay are avoided, and those count as failed.
+// members that delay the write beyond maxStoreDelay are avoided, and those count as failed.
 func (d *dispersal) chargeItems(itemCount int) {
-	if d.hasBudget() {
+	if d.hasBudget() && !d.isOverdue() {
 		d.environment.GetSpareBudget().chargeItems(itemCount)
 	}
 }

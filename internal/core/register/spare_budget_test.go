@@ -9,7 +9,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/replytime"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // impairedCluster has a fifth site, and reports state for the first impairedCount positions of stripe 0.
@@ -128,13 +127,15 @@ func TestFailedMembersAreReplacedWithoutBudget(t *testing.T) {
 	}
 }
 
-func TestPutWaitsForAPausedHomeAndAgainForItsSpare(t *testing.T) {
-	c := newImpairedCluster(t, PeerState{IsSuspected: true}, 1)
-	c.isSpareImpaired = true
-	c.spareBudget.chargeItems(2 * maxSpareDebt / avoidedItemCost)
-	c.storeItems(t, time.Minute)
-	knownbugtest.ExpectSymptom(t, "put-waits-for-each-paused-holder-in-turn", c.now > 2*maxStoreDelay,
-		"the stores took %v, expected one wait of %v", c.now, maxStoreDelay)
+func TestPutWaitsOnceForAHomeAndItsSpare(t *testing.T) {
+	for name, state := range map[string]PeerState{"silence": {IsSuspected: true}, "stall": {IsAvailable: true}} {
+		c := newImpairedCluster(t, state, 1)
+		c.isSpareImpaired = true
+		c.spareBudget.chargeItems(2 * maxSpareDebt / avoidedItemCost)
+		c.storeItems(t, time.Minute)
+		require.LessOrEqual(t, c.now, maxStoreDelay+minStoreTimeout+2*tickInterval, name)
+		require.EqualValues(t, 2*maxSpareDebt-1, c.spareBudget.debt.Load(), "%s: only the put's credit may change the debt", name)
+	}
 }
 
 func TestDeadMembersCostNoBudget(t *testing.T) {
