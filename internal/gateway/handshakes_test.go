@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // fillWindow starts handshakes until window is closed.
@@ -51,5 +53,19 @@ func TestDistantCallersGetAThousandHandshakesASecondFromEachProcessor(t *testing
 			concurrentCount := len(fillWindow(newHandshakeWindow(1), roundTripTime))
 			require.Greater(t, float64(concurrentCount)/roundTripTime.Seconds(), 1000.0, "round trip of %v", roundTripTime)
 		}
+	})
+}
+
+func TestSilentConnectionsDelayTheOthersOfABusyGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const processorCount, silentConnectionsPerSecond = 2, 500
+		window, startedAt := newHandshakeWindow(processorCount), time.Now()
+		for range silentConnectionsPerSecond {
+			window.waitUntilOpen()
+			window.trackHandshake(0, maxBusyHandshakeTime)
+		}
+		elapsed := time.Since(startedAt)
+		knownbugtest.ExpectSymptom(t, "silent-connections-delay-busy-gateway", elapsed > time.Second,
+			"accepting the silent connections of one second took %v", elapsed)
 	})
 }
