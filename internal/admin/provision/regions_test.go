@@ -41,7 +41,7 @@ func TestAddedSiteTakesNoSecondSpellingOfAnOmittedSite(t *testing.T) {
 	require.ErrorContains(t, err, `site "added": region is "North", which differs from "north"`)
 
 	// The region of a site that is not published yet follows the inventory.
-	for _, region := range []string{"nort", "north"} {
+	for _, region := range []string{"arctic", "north"} {
 		options.Inventory.Sites[len(options.Inventory.Sites)-1].Region = region
 		_, err = WriteFiles(options)
 		require.NoError(t, err)
