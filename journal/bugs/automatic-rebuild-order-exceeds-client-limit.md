@@ -8,4 +8,4 @@
 
 **Sizes.** With 12 sites in 12 regions and no renewals, the largest order had 255,472 bytes at 600 nodes, and was served. At 840 nodes it had 312,564.
 
-**State.** Not fixed. The expected-to-fail test is `rebuild.TestOrderOfAWorkerExceedsTheRequestLimitInALargeCluster` (840 nodes, with a mock of the limit).
+**State.** Not fixed. The sender now refuses such an order and names its size, so the connection and its other calls survive (`transport.TestOversizedRequestOfAClientFailsOnlyItsOwnCall`). The expected-to-fail test is `rebuild.TestOrderOfAWorkerExceedsTheRequestLimitInALargeCluster` (840 nodes, with a mock of the limit).
