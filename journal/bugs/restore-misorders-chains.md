@@ -1,4 +1,4 @@
-# A restore of several chains preferred older data
+# A restore of several chains preferred older data (partly open)
 
 **Found by** the model that rewrote the restore and by its model tester, by reading. The restore exited with 0 in each case.
 
