@@ -117,6 +117,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Refusals below admitted work, and a fair mix](refusal-priority.md)
 - [A window for reads, and one for writes](admission-windows.md)
 - [Connection storms](connection-storms.md)
+- [Speed at the limits](speed-at-the-limits.md)
 - [The gateway's own cost](gateway-cost.md)
 - [Baseline](baseline.md)
 - [Earlier benchmarks](earlier-benchmarks.md)

@@ -1,6 +1,6 @@
 # Earlier benchmarks
 
-The manual has [only the figures of the current code](../docs/benchmarks.md). These were on its pages until 55ce7038. Each describes the commit that it names, or else an earlier one, and many come from overloaded machines.
+The manual has [only the figures of the current code](../docs/benchmarks.md). These were on its pages before. Each describes the commit that it names, or else an earlier one, and many come from overloaded machines.
 
 ## Main job
 
@@ -30,6 +30,46 @@ The table is from `100000 kill:4800:0 none:0:0`. This runs more faults and rates
 sudo scripts/rack-loss-benchmark "$PWD/bin/sharevault" /var/tmp/benchmark 500000 \
 	kill:2000:0 kill:2000:0.99 kill:5000:0 kill:5000:0.99 pause:5000:0 stall:5000:0 none:0:0
 ```
+
+### Rack loss at 62b1c3ef and 55ce7038
+
+The same cluster, with a generator that bounds its dials.
+
+|Figure, with only `kill:4800:0`|`31f0b09`, the baseline|`62b1c3ef`|Target|
+|-|-|-|-|
+|Read p99, quiet, ms|8,835, 5,564, 6,991|59.9, 49.3, 48.5||
+|**Read p99 in the repair, ms**|10,950, 6,393, 8,151|**55.3, 49.5, 50.0**|52, **missed** in one run|
+|The same, against quiet||0.92, 1.00, 1.03|1.05|
+|Write p99 in the repair, ms|10,946, 7,014, 8,214|314, 293, 281|269, **missed**|
+|Repair, s|13.6, 12.4, 8.7|7.9, 7.7, 7.5||
+|Failed requests|35,840, 9,802, 8,196|0, 0, 0|0|
+|Steal time, vCPU-s|8, 2, 0|10, 1, 1||
+
+The baseline cannot serve this rate, so its latency is queueing; [at 1,200 a second](baseline.md) its read p99 in a repair was 55 to 85 ms. Each commit uses its own generator and local cluster, and only the newer ones pin gateways to CPUs. That made a difference of at most 2 ms: in a second loss on each cluster of `62b1c3ef`, with unpinned gateways, the read p99 in the repair was 55.7, 51.5 and 49.6 ms.
+
+Three more runs of that code, with 61, 7 and 2 s of steal time, had a read p99 in the repair of **66.3, 54.1 and 52.1 ms**, and a capacity of 10,775, 15,241 and 15,378 operations a second. Alternating with them, `55ce7038` had 70.3, 58.0 and 49.6 ms, and 10,130, 14,530 and 15,845.
+
+The series against the previous release had more steal time, and missed 52 ms in every run:
+
+|Figure|`4434d3a`|`55ce7038`|Target|
+|-|-|-|-|
+|Read p99, quiet, ms|1,157, 1,768, 178|108, 57.7, 51.6||
+|Read p99 in the repair, ms|6,245, 1,062, 204|63.6, 58.7, 59.3|52, **missed**|
+|The same, against quiet|5.4, 0.60, 1.15|0.59, 1.02, 1.15|1.05, **missed** in one run|
+|Write p99 in the repair, ms|6,651, 2,108, 596|335, 303, 338|269, **missed**|
+|Repair, s|20.8, 16.7, 11.5|7.8, 7.9, 7.9||
+|Failed requests|4,265, 0, 0|0, 0, 0|0|
+|Steal time, vCPU-s|121, 91, 1|58, 2, 7||
+|Capacity in a closed loop, operations a second|7,007, 5,488, 7,598|8,914, 13,711, 12,390|24,000, **missed**|
+|Steal time there, vCPU-s|32, 64, 3|71, 0, 6||
+|Read p99 in a repair at 12,000 a second, ms|Not run|8,519, 479, 5,000|60, **missed**|
+|Failed requests there||200,706, 0, 17,913|0, **missed**|
+
+A [profile of an earlier commit](read-tail.md) explains the misses:
+
+- **Latency.** 120 nodes, 12 gateways, the network emulation and the generator share the vCPUs. A node handles a read in 0.02 ms, and the rest of the excess over the floor is mostly waiting for a CPU. A write also waits for syncs of the one disk.
+- **Capacity.** At saturation an operation costs 2,190 µs of CPU time, and 24,000 a second would allow 1,330. Without any cost for sockets, wake-ups, transport or TLS in nodes and gateways, 1,450 would remain.
+- **12,000 a second** is about the capacity, so requests queue even before the fault. In the first run, with 105 s of steal time, only 1,522 a second were served. A failed request counts as 5 s.
 
 ### Dead and slow members
 
