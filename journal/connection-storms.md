@@ -74,3 +74,20 @@ On a shared machine, with 10 vCPUs for a capacity of 5,500 a second, and 6 for t
 - During a storm, a new caller or a health check waits for seconds. Before, its connection was closed.
 - Ignored dials return for up to a minute, and their handshakes take CPU time from writes for about 10 s.
 - Connections that start a handshake and never answer hold the window for 40 ms each on a busy gateway, so over 100 a second for each processor delay other new connections. So do distant callers behind a TCP proxy.
+
+## Ignored dials use up the caller's descriptors
+
+The [final runs](speed-at-the-limits.md) failed many reads with few refusals. These runs kept the errors. They had 120 nodes on 24 vCPUs and the generator on 8, 30,000 secrets and surges of 15 s, on an otherwise idle machine that is not the one of the final runs. No answer was wrong. Brackets have the steal time in vCPU-seconds.
+
+|Reads served, %|16,300 a second|21,000 a second|
+|-|-|-|
+|5c7ac246, before the two last changes of the window; one run|98.0 (15)|94.5 (55)|
+|0281f7e6; one run|98.4 (1)|**80.8** (8)|
+|The same, but a handshake counts for 200 ms again; one run|99.1 (10)|96.3 (10)|
+|0281f7e6, with the load from 4 processes of 2 threads; two runs|99.999, 99.999 (2, 2)|**40.7, 49.5** (9, 7)|
+
+- **One generator reached its limit of 20,000 descriptors in all six surges.** An ignored dial keeps its descriptor while the kernel repeats the SYN. 84 to 100% of the failed reads were never sent, and the kept errors of the worst run were "too many open files". So a waiting dial does fail requests, through the caller's limit, which the design had overlooked. Four processes, each with its own limit, lost almost nothing at 16,300.
+- **At 21,000 those four started 1% of their requests 5 to 6 s late,** so they lacked CPU time. Whether the gateways would serve that rate to callers that have it is not shown.
+- **The minimum rate of handshakes probably costs reads in a storm.** It [fixed](bugs/handshake-window-limits-new-connections.md) slow callers on an idle gateway. One run of each cannot prove it.
+
+Not tried: refusing excess dials from the start of a storm, which frees their descriptors but fails their requests; and the limit of 200 ms only while the accept queue is standing and writes are shed.
