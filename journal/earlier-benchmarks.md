@@ -117,6 +117,8 @@ SECRET_COUNT=50000 DURATION=6s scripts/vault-comparison "$PWD/bin/sharevault" "$
 
 **Each workload misses its target.** A read costs about 380 µs of CPU time and a write 3,600. A read involves 8 nodes, while Vault answers from one cache. [Profile and roofline](read-tail.md)
 
+In a later series, the mix served 15,862, 16,467 and 17,047 a second at `a6f04212`, 5,398, 6,040 and 5,187 at `4434d3a`, and 11,120, 12,453 and 12,325 in Vault.
+
 ### Overload
 
 An open loop offers a multiple of the capacity to the cluster of 5 sites for 8 s over HTTP/1.1, with timeouts of 2 s and 2 retries, and then half of the capacity. The capacity is that of 1,024 workers, 2,000 to 2,800 operations a second, on an AMD EPYC virtual machine with the data in memory. The targets are to serve 90% of it, to refuse within 100 ms, to be normal 3 s afterwards, and to spend no redundancy.

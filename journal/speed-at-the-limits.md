@@ -15,7 +15,7 @@ Two results changed no code. A gateway's profile is flat, with sockets at 20%, a
 
 ## Result
 
-120 nodes in 12 delayed sites on an idle machine with 32 AMD EPYC vCPUs, 100,000 secrets, 5 reads to 1 write, and an HTTP/1.1 client that dials without bound and has a timeout of 2 s. Cells list three alternating runs, and the steal time of each in vCPU-seconds in brackets. No answer was wrong. [`run.sh`](_scripts/machine-time/run.sh) runs `scripts/rack-loss-benchmark`. It samples every thread each 2 s, whose effect on the tails was not measured.
+120 nodes in 12 delayed sites on an idle machine with 32 AMD EPYC vCPUs, 100,000 secrets, 5 reads to 1 write, and an HTTP/1.1 client that dials without bound and has a timeout of 2 s. Cells list three alternating runs, and the steal time of each in vCPU-seconds in brackets. No answer was wrong. [`run.sh`](_scripts/machine-time/run.sh) runs `scripts/rack-loss-benchmark`. It samples every thread each 2 s, which may add to the tails.
 
 The generator shares all cores, and no request failed: `kill:4800:0 slow:4800:0 site:4800:0 none:0:0`.
 
@@ -31,6 +31,8 @@ The generator shares all cores, and no request failed: `kill:4800:0 slow:4800:0 
 |Write p99 there|648, 529, 523|457, 452, 452||
 |Rebuilt items there|3,476, 2,354, 3,231|17, 25, 178||
 |Capacity, a second|14,965, 14,720, 15,115 (2, 1, 1)|15,216, 16,072, 15,822 (6, 1, 1)|17,000, **missed**|
+
+Two more runs of e832f2ca without the sampler, with at most 2 s of steal time, had a read p99 in the repair of **53.4 and 52.4 ms**, and **58.9 and 54.1 ms** with the slow members. Time did not permit a third.
 
 The servers have 24 vCPUs and the generator 8: `none:0:0 kill:12000:0 surge:16300:0 surge:21000:0 surge:12000:1.3`. A surge starts without a connection, and lasts 30 s.
 
@@ -48,13 +50,24 @@ The servers have 24 vCPUs and the generator 8: `none:0:0 kill:12000:0 surge:1630
 |Writes served there, %|20, 37, 66|37, 50, 28||
 |Failures at 4,800/s, from 3 s after each surge's generator was replaced|0|0|0, met|
 
-In the aborted runs, the generator had no file descriptor left to kill the rack. Its limit may also have failed dials in the surges of both builds: the errors were not kept.
+In the aborted runs, the generator had no file descriptor left to kill the rack. Its limit of 20,000 may also have failed dials in the surges of both builds: the errors were not kept.
+
+The default cluster of 50 nodes, with `starved-nodes-spend-redundancy` and `scripts/vault-comparison`. The host withheld 690 vCPU-seconds in the first run of 33dad620 and of Vault, which makes its speeds void, and at most 4 in the others.
+
+|Case|33dad620|e832f2ca|Target|
+|-|-|-|-|
+|An import of 15,000 secrets beside starved nodes: handoffs|6,464, 8,906, 8,217|2, 5, 5|Under 150, met|
+|Stripes without a spare|5,163, 0, 1,865|0, 5, 3||
+|Rebuilt items|9,588, 2,725, 10,732|337, 475, 380||
+|The import, s|21.5, 7.7, 11.5|10.9, 10.6, 10.5||
+|The mix on 16 vCPUs, a second. Vault 2.0.1 served 11,431, 13,687, 12,356|8,588, 17,036, 16,494|13,668, 17,178, 16,766|2 × Vault, **missed** at 1.4|
+|CPU time of an operation there, µs. Vault took 684, 594, 634|1,442, 927, 935|1,050, 921, 914||
 
 [Handoffs return](handoff-returns.md#batches) at 864, 1,046 and 967 a second against 304, 272 and 348, with a read p99 of 156, 126 and 146 ms. That **misses** 1,333 and 60 ms.
 
 ## Where the time goes
 
-The run with the median read p99 of each case, or the median throughput or share of served reads. Shares are of all 32 vCPUs, in 6 s near the end of the load. "Send" is kernel and interrupt time, and "disk" is idle time with a pending I/O. The limit is the reads' floor, the round trips that the protocol needs: 15, 39 and 43 ms at p50, p90 and p99. The last two columns give the vCPUs in use, and the threads that waited for one.
+The run with the median read p99 of each case, or the median throughput or share of served reads. Shares are of all 32 vCPUs, in 6 s near the end of the load, which in a surge can include some of the wait for its last requests. "Send" is kernel and interrupt time, and "disk" is idle time with a pending I/O. The limit is the reads' floor, the round trips that the protocol needs: 15, 39 and 43 ms at p50, p90 and p99. The last two columns give the vCPUs in use, and the threads that waited for one.
 
 |Case|Build|Read p50; p90; p99, ms|Compute|Send|Disk|Stolen|Idle|Nodes; gateways; router; generator|Their waiting threads|
 |-|-|-|-|-|-|-|-|-|-|
@@ -74,7 +87,8 @@ At 4,800 a second the read p99 is within 1.5 times its limit, and at 12,000 it i
 ## What stands in the way
 
 - **4,800/s: waiting for a CPU.** Three quarters of the machine are busy, and over 40 runnable threads wait at any time. The generator alone starts 1% of its reads 4 to 5 ms late, and the miss is 1 to 4 ms. The old and new ranges overlap, so this row has no gain. In the two runs with 1 s of steal time, the repair added 1.4 and 5.1 ms, against 0.9 in the one such run before.
-- **Slow members: the repair.** They now add at most 2.3 ms before the loss, but the repair adds 3.5 to 11.6 ms. [An earlier series](reserve-shares.md#on-real-processes) had at most 1.2, and 54.1, 55.4 and 51.6 ms. It preceded [the delay of writes](saturated-writes.md), bounded its dials, and had no sampler and no earlier loss. Which of these matters is unknown.
+- **Slow members: the repair.** They now add at most 2.3 ms before the loss, but the repair adds 3.5 to 11.6 ms. [An earlier series](reserve-shares.md#on-real-processes) had at most 1.2, and 54.1, 55.4 and 51.6 ms. It preceded [the delay of writes](saturated-writes.md), bounded its dials, and had no sampler and no earlier loss. Without the sampler, the repair added 3.3 and 3.7 ms. Which of the other differences matters is unknown.
 - **12,000/s is 82% of the capacity of the 24 vCPUs.** About 60 server threads wait, the read p99 is 189 to 537 ms before the loss, and the generator starts 1% of its reads 63 to 78 ms late.
 - **Surges: the caller's CPU time explains only the start.** In the first 2 s of the load its 8 vCPUs are 80 to 100% busy, those of the servers 65 to 92%, and it starts 1% of its reads 0.3 to 1.5 s late. But near the end it uses 3.3 to 4.0 vCPUs, no more than one of its threads waits, and at 21,000 a second reads still fail. Gateways refused only 4 to 8% of those failed requests, and still served 870 to 1,400 writes a second, which cost as much as 8,700 to 14,000 reads. **So writes are not shed enough, and the server shares the miss.** At 16,300 the ranges of both builds overlap. One run of 12 s at 9205c026 [served 91 and 83%](connection-storms.md#result), before two changes of the handshake window. Whether they cost the difference was not measured.
 - **Capacity: CPU time.** 87 to 89% of the machine is busy, and an operation takes about 1,800 µs. The profile is flat, and [the known changes of a node](saturated-writes.md#what-stands-in-the-way) add up to 7%.
+- **Vault: CPU time too.** The mix did not change. Twice Vault's median allows about 640 µs for an operation, which takes 920, so it needs fewer messages.
