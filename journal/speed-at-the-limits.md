@@ -32,7 +32,7 @@ The generator shares all cores, and no request failed: `kill:4800:0 slow:4800:0 
 |Rebuilt items there|3,476, 2,354, 3,231|17, 25, 178||
 |Capacity, a second|14,965, 14,720, 15,115 (2, 1, 1)|15,216, 16,072, 15,822 (6, 1, 1)|17,000, **missed**|
 
-Two more runs of e832f2ca without the sampler, with at most 2 s of steal time, had a read p99 in the repair of **53.4 and 52.4 ms**, and **58.9 and 54.1 ms** with the slow members. Time did not permit a third.
+Two more runs of e832f2ca without the sampler, with at most 2 s of steal time, had a read p99 in the repair of **53.4 and 52.4 ms**, and **58.9 and 54.1 ms** with the slow members. Time did not permit a third. On another idle machine, with two losses each and 14 to 19 s of steal time, 33dad620 had 71.7 and 58.6 ms, and e832f2ca 54.9 and 55.4. With the slow members they had 96.2, against 56.9 and 59.5.
 
 The servers have 24 vCPUs and the generator 8: `none:0:0 kill:12000:0 surge:16300:0 surge:21000:0 surge:12000:1.3`. A surge starts without a connection, and lasts 30 s.
 
@@ -50,7 +50,7 @@ The servers have 24 vCPUs and the generator 8: `none:0:0 kill:12000:0 surge:1630
 |Writes served there, %|20, 37, 66|37, 50, 28||
 |Failures at 4,800/s, from 3 s after each surge's generator was replaced|0|0|0, met|
 
-In the aborted runs, the generator had no file descriptor left to kill the rack. Its limit of 20,000 may also have failed dials in the surges of both builds: the errors were not kept.
+In the aborted runs, the generator had no file descriptor left to kill the rack. Its limit of 20,000 [also fails dials in surges](#what-stands-in-the-way).
 
 The default cluster of 50 nodes, with `starved-nodes-spend-redundancy` and `scripts/vault-comparison`. The host withheld 690 vCPU-seconds in the first run of 33dad620 and of Vault, which makes its speeds void, and at most 4 in the others.
 
@@ -89,6 +89,6 @@ At 4,800 a second the read p99 is within 1.5 times its limit, and at 12,000 it i
 - **4,800/s: waiting for a CPU.** Three quarters of the machine are busy, and over 40 runnable threads wait at any time. The generator alone starts 1% of its reads 4 to 5 ms late, and the miss is 1 to 4 ms. The old and new ranges overlap, so this row has no gain. In the two runs with 1 s of steal time, the repair added 1.4 and 5.1 ms, against 0.9 in the one such run before.
 - **Slow members: the repair.** They now add at most 2.3 ms before the loss, but the repair adds 3.5 to 11.6 ms. [An earlier series](reserve-shares.md#on-real-processes) had at most 1.2, and 54.1, 55.4 and 51.6 ms. It preceded [the delay of writes](saturated-writes.md), bounded its dials, and had no sampler and no earlier loss. Without the sampler, the repair added 3.3 and 3.7 ms. Which of the other differences matters is unknown.
 - **12,000/s is 82% of the capacity of the 24 vCPUs.** About 60 server threads wait, the read p99 is 189 to 537 ms before the loss, and the generator starts 1% of its reads 63 to 78 ms late.
-- **Surges: the caller's CPU time explains only the start.** In the first 2 s of the load its 8 vCPUs are 80 to 100% busy, those of the servers 65 to 92%, and it starts 1% of its reads 0.3 to 1.5 s late. But near the end it uses 3.3 to 4.0 vCPUs, no more than one of its threads waits, and at 21,000 a second reads still fail. Gateways refused only 4 to 8% of those failed requests, and still served 870 to 1,400 writes a second, which cost as much as 8,700 to 14,000 reads. **So writes are not shed enough, and the server shares the miss.** At 16,300 the ranges of both builds overlap. One run of 12 s at 9205c026 [served 91 and 83%](connection-storms.md#result), before two changes of the handshake window. Whether they cost the difference was not measured.
+- **Surges: the caller's CPU time, and then its descriptors.** In the first 2 s of the load its 8 vCPUs are 80 to 100% busy, those of the servers 65 to 92%, and it starts 1% of its reads 0.3 to 1.5 s late. But near the end it uses 3.3 to 4.0 vCPUs, no more than one of its threads waits, and at 21,000 a second reads still fail. Gateways refused only 4 to 8% of those failed requests, and still served 870 to 1,400 writes a second. I first concluded that writes are not shed enough. [Runs that kept the errors](connection-storms.md#ignored-dials-use-up-the-callers-descriptors) show that most failed reads are never sent, because the dials that gateways ignore use up the generator's 20,000 descriptors. Four generators got 99.999% of their reads at 16,300 a second, and 41 to 49% at 21,000, where they lacked CPU time. Those runs had 30,000 secrets, surges of 15 s and another machine, and one generator got 98.4 and 80.8% there. At 16,300 the ranges of both builds in the table overlap.
 - **Capacity: CPU time.** 87 to 89% of the machine is busy, and an operation takes about 1,800 µs. The profile is flat, and [the known changes of a node](saturated-writes.md#what-stands-in-the-way) add up to 7%.
 - **Vault: CPU time too.** The mix did not change. Twice Vault's median allows about 640 µs for an operation, which takes 920, so it needs fewer messages.
