@@ -95,6 +95,8 @@ The fixed schedule needs about 7 free cores; on a starved machine, deaths outrun
 
 At e105007, the seeds 41, 42 and 43 each passed all 30 checks.
 
+At 0281f7e6, seed 1 passed the scenarios `site` (31 checks), `unattended` (17) and `region` under the goal `region` (14), once each.
+
 ## Power loss
 
 Five virtual machines ran one site of 10 nodes each, with 20,000 secrets, 480 writes and 120 reads a second. A power loss killed the processes and dropped every unsynced write. One machine lost power and came back, with no failed request. Then all five lost power under load. After their restart the cluster was healthy in 7.2 s, unattended, and `bench --read-all --versions-file` found every secret at its last acknowledged version or a later one. With the store's fsync removed, the same test lost items and the cluster did not become healthy.
