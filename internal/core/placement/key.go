@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -96,4 +97,12 @@ func (p Positions) GetShareMembers() MemberSet {
 		members = members.Add(member)
 	}
 	return members
+}
+
+// SortKeysFrom sorts keys in cyclic order: those from start upwards, and then those below it.
+func SortKeysFrom(start KeyID, keys []KeyID) {
+	compareKeys := func(a, b KeyID) int { return bytes.Compare(a[:], b[:]) }
+	slices.SortFunc(keys, compareKeys)
+	index, _ := slices.BinarySearchFunc(keys, start, compareKeys)
+	copy(keys, slices.Concat(keys[index:], keys[:index]))
 }

@@ -4,27 +4,63 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/ecdh"
 	"crypto/rand"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/cluster/bulk"
+	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/network/transport"
 )
 
-// maxBatchBytes bounds the terms of an order with several tasks. One helper sends
-// one target at most an eighth of them, which fits in a reply.
-const maxBatchBytes = 16 << 20
+const (
+	// maxBatchBytes bounds the terms of an order with several tasks. One helper sends
+	// one target at most an eighth of them, which fits in a reply.
+	maxBatchBytes = 16 << 20
+	// maxParticipantCount bounds the nodes of an order. Each receives and verifies the key of every
+	// other, so the cost of an order is quadratic in them. The groups of one key range have 40 members.
+	maxParticipantCount = 70
+)
 
 // batch holds the tasks of one order.
 type batch struct {
-	order     Order
+	tasks     []*plannedTask
 	byteCount int
-	// soleSurvivorTasks holds the indexes of the tasks of order whose digests only one member reports.
-	soleSurvivorTasks []int
+	// isTarget has each participant: true for a target, and false for another helper.
+	isTarget map[placement.NodeID]bool
+}
+
+func newBatch(tasks []*plannedTask) batch {
+	b := batch{isTarget: map[placement.NodeID]bool{}}
+	for _, task := range tasks {
+		b.addTask(task)
+	}
+	return b
+}
+
+func (b *batch) addTask(task *plannedTask) {
+	b.tasks, b.byteCount = append(b.tasks, task), b.byteCount+task.byteCount
+	for node, isTarget := range task.listParticipants() {
+		b.isTarget[node] = b.isTarget[node] || isTarget
+	}
+}
+
+// hasCapacity reports whether task may join b, which has at least one.
+func (b *batch) hasCapacity(task *plannedTask, maxBytes int) bool {
+	participantCount := len(b.isTarget)
+	for node := range task.listParticipants() {
+		if _, isPresent := b.isTarget[node]; !isPresent {
+			participantCount++
+		}
+	}
+	return b.tasks[0].group == task.group && len(b.tasks) < maxTaskCount && b.byteCount+task.byteCount <= maxBytes &&
+		participantCount <= maxParticipantCount
 }
 
 // createBatches divides tasks into orders, those of latest versions first. An order holds at most one second
@@ -34,17 +70,11 @@ func (r *rebuilder) createBatches(tasks []*plannedTask) (batches []batch) {
 		return cmp.Or(cmp.Compare(a.getPriorityRank(), b.getPriorityRank()), cmp.Compare(a.group, b.group),
 			bytes.Compare(a.Key[:], b.Key[:]))
 	})
-	var b *batch
 	for _, task := range tasks {
-		if b == nil || b.order.TargetGroup != task.group || len(b.order.Tasks) == maxTaskCount ||
-			b.byteCount+task.byteCount > r.getMaxBatchBytes() {
-			batches = append(batches, batch{order: Order{TargetGroup: task.group, AllowsUnverified: r.AllowsUnverified}})
-			b = &batches[len(batches)-1]
+		if len(batches) == 0 || !batches[len(batches)-1].hasCapacity(task, r.getMaxBatchBytes()) {
+			batches = append(batches, newBatch(nil))
 		}
-		if task.hasSoleSurvivor {
-			b.soleSurvivorTasks = append(b.soleSurvivorTasks, len(b.order.Tasks))
-		}
-		b.order.Tasks, b.byteCount = append(b.order.Tasks, task.Task), b.byteCount+task.byteCount
+		batches[len(batches)-1].addTask(task)
 	}
 	return batches
 }
@@ -64,24 +94,20 @@ func (r *rebuilder) runTasks(ctx context.Context, tasks []*plannedTask) {
 	r.runJob(ctx, bulk.NewListJob(r.createBatches(tasks)), nil)
 }
 
-func (b *batch) getHome(task *Task, slot sharing.Slot) placement.NodeID {
-	return placement.NodeID{Group: b.order.TargetGroup, Member: placement.GetPositions(task.Key, b.order.TargetGroup)[slot]}
+func (t *plannedTask) getHome(slot sharing.Slot) placement.NodeID {
+	return placement.NodeID{Group: t.group, Member: placement.GetPositions(t.Key, t.group)[slot]}
 }
 
 // listParticipants returns the set of helpers and targets, with true for a target.
-func (b *batch) listParticipants() map[placement.NodeID]bool {
-	helpers, targets := map[placement.NodeID]bool{}, map[placement.NodeID]bool{}
-	for index := range b.order.Tasks {
-		task := &b.order.Tasks[index]
-		for _, source := range task.Sources {
-			helpers[source.Node] = false
-		}
-		for slot := range task.Slots.All() {
-			targets[b.getHome(task, slot)] = true
-		}
+func (t *plannedTask) listParticipants() map[placement.NodeID]bool {
+	isTarget := map[placement.NodeID]bool{}
+	for _, source := range t.Sources {
+		isTarget[source.Node] = false
 	}
-	maps.Copy(helpers, targets)
-	return helpers
+	for slot := range t.Slots.All() {
+		isTarget[t.getHome(slot)] = true
+	}
+	return isTarget
 }
 
 // createRequests returns request for each key of nodes.
@@ -93,26 +119,61 @@ func createRequests[T any](nodes map[placement.NodeID]T, request protocol.Reques
 	return requests
 }
 
-// runBatch executes one order. A participant that fails costs only its own tasks,
-// which the next pass plans again.
-func (r *rebuilder) runBatch(ctx context.Context, b *batch) {
-	order, isTarget := &b.order, b.listParticipants()
+// openOrder starts the session of a new order on each participant of b, and returns the nodes that have one.
+func (r *rebuilder) openOrder(ctx context.Context, b *batch) (*Order, map[placement.NodeID]*Signed) {
+	order := &Order{TargetGroup: b.tasks[0].group, AllowsUnverified: r.AllowsUnverified}
+	for _, task := range b.tasks {
+		order.Tasks = append(order.Tasks, task.Task)
+	}
 	_, _ = rand.Read(order.ID[:]) // It never fails.
-	open := OpenRequest{ID: order.ID}
-	keys, failures := callNodes[Signed](ctx, r.callNode, createRequests(isTarget, &open))
+	keys, failures := callNodes[Signed](ctx, r.callNode, createRequests(b.isTarget, &OpenRequest{ID: order.ID}))
 	r.recordFailures(failures)
 	for node, key := range keys {
 		// One invalid key would make every participant refuse the order.
-		if signer, err := key.VerifyNodeKey(r.Credentials, getKeyPrefix(order.ID)); err == nil && signer.Node == node {
-			if order.Keys = append(order.Keys, *key); isTarget[node] {
+		signer, err := key.VerifyNodeKey(r.Credentials, getKeyPrefix(order.ID))
+		if err == nil && signer.Node == node && isPublicKeyValid(key.Payload) {
+			if order.Keys = append(order.Keys, *key); b.isTarget[node] {
 				order.Incarnations[node.Member] = signer.Incarnation
 			}
 		}
 	}
 	order.ExpiresAt = uint64(time.Now().Add(orderLifetime).Unix())
-	targets, failures := callNodes[protocol.Empty](ctx, r.callNode, createRequests(keys, SignOrder(r.Credentials, order)))
+	return order, keys
+}
+
+// isPublicKeyValid reports whether an X25519 exchange with encoded succeeds. That depends on no private key.
+func isPublicKeyValid(encoded []byte) bool {
+	publicKey, err := ecdh.X25519().NewPublicKey(encoded)
+	if err == nil {
+		_, err = getProbeKey().ECDH(publicKey)
+	}
+	return err == nil
+}
+
+var getProbeKey = sync.OnceValue(func() *ecdh.PrivateKey {
+	privateKey, _ := ecdh.X25519().NewPrivateKey(make([]byte, 32)) // It fails only for another length.
+	return privateKey
+})
+
+// runBatch executes one order. A participant that fails costs only its own tasks,
+// which the next pass plans again.
+//
+// The size of an order is known only with its participants' certificates. One that exceeds the signer's
+// request limit is divided. That ends, because one task fits even with certificates of the largest size.
+func (r *rebuilder) runBatch(ctx context.Context, b *batch) {
+	order, keys := r.openOrder(ctx, b)
+	open, signedOrder := OpenRequest{ID: order.ID}, SignOrder(r.Credentials, order)
+	requests := createRequests(keys, &CloseRequest{ID: order.ID})
+	if len(b.tasks) > 1 && len(codec.Encode(signedOrder)) > transport.GetMaxRequestSize(r.Credentials.GetPeer().Role) {
+		_, _ = callNodes[Results](context.WithoutCancel(ctx), r.callNode, requests) // A session also expires.
+		for tasks := range slices.Chunk(b.tasks, (len(b.tasks)+1)/2) {
+			r.runBatch(ctx, new(newBatch(tasks)))
+		}
+		return
+	}
+	targets, failures := callNodes[protocol.Empty](ctx, r.callNode, createRequests(keys, signedOrder))
 	r.recordFailures(failures)
-	maps.DeleteFunc(targets, func(node placement.NodeID, _ *protocol.Empty) bool { return !isTarget[node] })
+	maps.DeleteFunc(targets, func(node placement.NodeID, _ *protocol.Empty) bool { return !b.isTarget[node] })
 	sums, failures := callNodes[Results](ctx, r.callNode, createRequests(targets, &SumRequest{open}))
 	r.recordFailures(failures)
 
@@ -120,7 +181,6 @@ func (r *rebuilder) runBatch(ctx context.Context, b *batch) {
 	for index := range order.Tasks {
 		commit.Digests = append(commit.Digests, b.collectDigests(index, sums))
 	}
-	requests := createRequests(keys, &CloseRequest{ID: order.ID})
 	maps.Copy(requests, createRequests(sums, commit))
 	// An interrupted run still erases the keys of its sessions.
 	stores, failures := callNodes[Results](context.WithoutCancel(ctx), r.callNode, requests)
@@ -134,14 +194,14 @@ func (r *rebuilder) runBatch(ctx context.Context, b *batch) {
 }
 
 func (b *batch) getResult(taskIndex int, slot sharing.Slot, replies map[placement.NodeID]*Results) Result {
-	if reply := replies[b.getHome(&b.order.Tasks[taskIndex], slot)]; reply != nil && taskIndex < len(reply.Tasks) {
+	if reply := replies[b.tasks[taskIndex].getHome(slot)]; reply != nil && taskIndex < len(reply.Tasks) {
 		return reply.Tasks[taskIndex]
 	}
 	return Result{}
 }
 
 func (b *batch) countOutcomes(taskIndex int, replies map[placement.NodeID]*Results, outcome Outcome) (count int) {
-	for slot := range b.order.Tasks[taskIndex].Slots.All() {
+	for slot := range b.tasks[taskIndex].Slots.All() {
 		if b.getResult(taskIndex, slot, replies).Outcome == outcome {
 			count++
 		}
@@ -152,8 +212,8 @@ func (b *batch) countOutcomes(taskIndex int, replies map[placement.NodeID]*Resul
 // collectDigests returns the digests to store with the items of a task: those on which two
 // survivors agree, or else those that the home of each slot has computed or holds, or else nil.
 func (b *batch) collectDigests(taskIndex int, sums map[placement.NodeID]*Results) *sharing.StripeDigests {
-	task := &b.order.Tasks[taskIndex]
-	isWitnessed := task.Digests != nil && !slices.Contains(b.soleSurvivorTasks, taskIndex)
+	task := b.tasks[taskIndex]
+	isWitnessed := task.Digests != nil && !task.hasSoleSurvivor
 	if !isWitnessed && b.countOutcomes(taskIndex, sums, OutcomeVerified) < task.Slots.Count() {
 		return nil
 	}

@@ -72,7 +72,7 @@ func TestHelperRefusesTargetOutsideTheMap(t *testing.T) {
 		c.commitValue(w.Key, value)
 		_, receivedCounts := c.countTerms()
 		r := c.newRunner(defaultOptions)
-		r.runBatch(t.Context(), &batch{order: Order{TargetGroup: target, Tasks: []Task{task}}})
+		r.runBatch(t.Context(), new(newBatch([]*plannedTask{{Task: task, group: target}})))
 		require.Equal(t, target == w.layout.Primaries[0], receivedCounts[target] > 0, "terms for group %d", target)
 	}
 }

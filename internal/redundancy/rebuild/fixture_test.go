@@ -140,7 +140,7 @@ func newMemoryClusterOfSize(t testing.TB, siteCount, groupsPerSite int) *memoryC
 			Map: placement.NewLiveMap(c.clusterMap), Credentials: credentials, Replica: c.replicas[node], Call: c.createCaller(credentials.GetPeer()),
 			Sync: func(context.Context) error { return nil }, IsActive: func() bool { return true },
 			Submit: c.submitCommand, GetSpareSlots: c.replicas[node].getSpareSlots,
-			GetLosses: func(keyLimit int) Losses { return c.findLosses(node, keyLimit) },
+			GetLosses: func(start placement.KeyID, keyLimit int) Losses { return c.findLosses(node, start, keyLimit) },
 			OnStore:   func(placement.KeyID) {}, Logger: slog.New(slog.DiscardHandler),
 		})
 	}
@@ -246,7 +246,7 @@ func (c *memoryCluster) getStoredSlots(w *write, stripe int) (slots sharing.Slot
 }
 
 // findLosses stands in for local repair, whose owner of a key is its first spare.
-func (c *memoryCluster) findLosses(owner placement.NodeID, keyLimit int) Losses {
+func (c *memoryCluster) findLosses(owner placement.NodeID, start placement.KeyID, keyLimit int) Losses {
 	r := c.replicas[owner]
 	r.mutex.Lock()
 	losses := Losses{IsScanComplete: true, ItemCount: uint64(len(r.items))}
@@ -258,11 +258,11 @@ func (c *memoryCluster) findLosses(owner placement.NodeID, keyLimit int) Losses 
 		}
 		isOwner := w.layout.GetNode(stripe, placement.SlotsPerStripe) == owner
 		if isOwner && !sharing.IsDecodable(stripe, c.getStoredSlots(w, stripe)) {
-			if losses.StripeCount++; len(losses.Keys) < keyLimit {
-				losses.Keys = append(losses.Keys, key)
-			}
+			losses.StripeCount, losses.Keys = losses.StripeCount+1, append(losses.Keys, key)
 		}
 	}
+	placement.SortKeysFrom(start, losses.Keys)
+	losses.Keys = losses.Keys[:min(len(losses.Keys), keyLimit)]
 	return losses
 }
 

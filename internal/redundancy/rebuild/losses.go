@@ -17,14 +17,20 @@ const (
 )
 
 // LossesRequest asks a node for its [Losses].
-type LossesRequest struct{ protocol.Empty }
+type LossesRequest struct {
+	// Start is the same for all members of a group, so that their keys share few key ranges, and thus few helpers.
+	Start placement.KeyID
+}
+
+// Code implements [codec.Message].
+func (m *LossesRequest) Code(c *codec.Codec) { m.Start.Code(c) }
 
 // GetType implements [protocol.Request].
 func (*LossesRequest) GetType() protocol.Type { return protocol.TypeRebuildLosses }
 
 // Losses is one node's claim about the stripes that it owns and that local repair cannot restore.
 type Losses struct {
-	// Keys is a random sample of the StripeCount stripes.
+	// Keys holds those of the StripeCount stripes that follow [LossesRequest.Start].
 	Keys        []placement.KeyID
 	StripeCount uint64
 	// IsScanComplete is true if StripeCount covers every key that the node owns.
@@ -42,9 +48,9 @@ func (m *Losses) Code(c *codec.Codec) {
 	codec.Index(c, &m.ItemCount, 1<<48)
 }
 
-func (s *Service) reportLosses(*LossesRequest) (codec.Message, error) {
+func (s *Service) reportLosses(request *LossesRequest) (codec.Message, error) {
 	if last := s.operatorRequestTime.Load(); last != nil && time.Since(*last) < operatorPrecedence {
-		return new(s.GetLosses(0)), nil
+		return new(s.GetLosses(request.Start, 0)), nil
 	}
-	return new(s.GetLosses(maxLossKeyCount)), nil
+	return new(s.GetLosses(request.Start, maxLossKeyCount)), nil
 }

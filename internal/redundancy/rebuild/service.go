@@ -63,8 +63,8 @@ type ServiceOptions struct {
 	IsActive func() bool
 	// OnStore reports a key whose stripe local repair can now complete.
 	OnStore func(key placement.KeyID)
-	// GetLosses returns the findings of local repair, with at most keyLimit random keys.
-	GetLosses func(keyLimit int) Losses
+	// GetLosses returns the findings of local repair, with at most keyLimit keys in cyclic order from start.
+	GetLosses func(start placement.KeyID, keyLimit int) Losses
 	// MessageLog may be nil.
 	MessageLog *msglog.Writer
 	Logger     *slog.Logger

@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -165,9 +166,11 @@ func (w *worker) runRound(ctx context.Context, group placement.GroupID) *Report 
 func (w *worker) pollMembers(ctx context.Context, group placement.GroupID) map[placement.NodeID]*Losses {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	requests := map[placement.NodeID]protocol.Request{}
+	request, requests := new(LossesRequest), map[placement.NodeID]protocol.Request{}
+	// A random start keeps stripes that cannot be rebuilt from hiding the others.
+	_, _ = rand.Read(request.Start[:]) // It never fails.
 	for member := range placement.AllMembers.All() {
-		requests[placement.NodeID{Group: group, Member: member}] = new(LossesRequest)
+		requests[placement.NodeID{Group: group, Member: member}] = request
 	}
 	claims, _ := callNodes[Losses](ctx, w.call, requests)
 	return claims

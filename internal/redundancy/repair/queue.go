@@ -347,18 +347,27 @@ func (q *queue) listSuspectedLosses(plannedCount int) (keys []stripeID) {
 	return keys
 }
 
-// listUndecodableKeys returns up to limit distinct keys in random order, those of latest writes first.
-func (q *queue) listUndecodableKeys(limit int) (keys []placement.KeyID) {
+// listUndecodableKeys returns up to limit distinct keys, those of latest writes first, each kind in cyclic order from start.
+func (q *queue) listUndecodableKeys(start placement.KeyID, limit int) (keys []placement.KeyID) {
+	var latestKeys, retainedKeys []placement.KeyID
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	for id := range q.undecodable {
+		if id.isLatest() {
+			latestKeys = append(latestKeys, id.Key)
+		} else {
+			retainedKeys = append(retainedKeys, id.Key)
+		}
+	}
+	q.mutex.Unlock()
 	isListed := map[placement.KeyID]bool{}
-	for _, isLatest := range []bool{true, false} {
-		for id := range q.undecodable {
-			if len(keys) >= limit {
-				return keys
-			}
-			if id.isLatest() == isLatest && !isListed[id.Key] {
-				keys, isListed[id.Key] = append(keys, id.Key), true
+	for _, candidates := range [][]placement.KeyID{latestKeys, retainedKeys} {
+		if len(keys) == limit {
+			break
+		}
+		placement.SortKeysFrom(start, candidates)
+		for _, key := range candidates {
+			if len(keys) < limit && !isListed[key] {
+				keys, isListed[key] = append(keys, key), true
 			}
 		}
 	}

@@ -260,12 +260,12 @@ func TestOwnerListsItsUndecodableKeysUntilTheyAreRebuilt(t *testing.T) {
 		}
 		owner := startScheduler(t, g.agents[GetOwner(&positions, placement.AllMembers)])
 		time.Sleep(time.Minute)
-		require.Equal(t, []placement.KeyID{name.Key}, owner.ListUndecodableKeys(10))
+		require.Equal(t, []placement.KeyID{name.Key}, owner.ListUndecodableKeys(placement.KeyID{}, 10))
 		for _, restoreItem := range restoreItems {
 			require.NoError(t, restoreItem())
 		}
 		time.Sleep(5 * time.Second)
-		require.Empty(t, owner.ListUndecodableKeys(10))
+		require.Empty(t, owner.ListUndecodableKeys(placement.KeyID{}, 10))
 	})
 }
 

@@ -124,7 +124,7 @@ func TestUndecodableRetainedStripeIsCountedApart(t *testing.T) {
 		statistics := scheduler.GetStatistics()
 		require.Equal(t, Backlog{UndecodableRetainedCount: 1}, statistics.Backlog)
 		require.True(t, scheduler.hasScanned(g.view))
-		require.Equal(t, []placement.KeyID{g.names[0].Key}, scheduler.ListUndecodableKeys(10))
+		require.Equal(t, []placement.KeyID{g.names[0].Key}, scheduler.ListUndecodableKeys(placement.KeyID{}, 10))
 		require.Equal(t, placement.SharesPerStripe, g.countMissingItems(placement.AllMembers))
 	})
 }

@@ -127,10 +127,10 @@ func (s *Scheduler) HandleCommit(key placement.KeyID, stripe replica.Stripe, isN
 }
 
 // ListUndecodableKeys returns up to limit keys of committed writes that [Backlog.UndecodableCount] or, after those,
-// [Backlog.UndecodableRetainedCount] counts, in random order.
+// [Backlog.UndecodableRetainedCount] counts, in cyclic order from start.
 // Each is from this member's last inventory, which it repeats every few seconds.
-func (s *Scheduler) ListUndecodableKeys(limit int) []placement.KeyID {
-	return s.queue.listUndecodableKeys(limit)
+func (s *Scheduler) ListUndecodableKeys(start placement.KeyID, limit int) []placement.KeyID {
+	return s.queue.listUndecodableKeys(start, limit)
 }
 
 // Statistics describe one node's part in repair.

@@ -90,3 +90,12 @@ func TestUndecodableStripeIsUnverifiedInTheNextEpoch(t *testing.T) {
 	pending.expireUndecodableStripes()
 	require.Equal(t, Backlog{UnverifiedCount: 1}, pending.getBacklog())
 }
+
+func TestUndecodableKeysAreListedInCyclicOrder(t *testing.T) {
+	pending := queue{undecodable: map[stripeID]struct{}{}}
+	for _, first := range []byte{7, 1, 5, 3} {
+		pending.undecodable[stripeID{Key: placement.KeyID{first}}] = struct{}{}
+	}
+	require.Equal(t, []placement.KeyID{{5}, {7}, {1}}, pending.listUndecodableKeys(placement.KeyID{4}, 3))
+	require.Empty(t, pending.listUndecodableKeys(placement.KeyID{4}, 0))
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/wayward-custody/sharevault/internal/core/codec"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebuild"
@@ -20,11 +21,11 @@ func (n *node) createRebuildService(credentials *identity.Credentials) {
 	})
 }
 
-func (n *node) getLosses(keyLimit int) rebuild.Losses {
+func (n *node) getLosses(start placement.KeyID, keyLimit int) rebuild.Losses {
 	repairs := n.scheduler.GetStatistics()
 	return rebuild.Losses{
 		StripeCount: uint64(repairs.UndecodableCount + repairs.UndecodableRetainedCount), IsScanComplete: repairs.IsScanComplete,
-		ItemCount: uint64(n.store.Count(replica.TableItems)), Keys: n.scheduler.ListUndecodableKeys(keyLimit),
+		ItemCount: uint64(n.store.Count(replica.TableItems)), Keys: n.scheduler.ListUndecodableKeys(start, keyLimit),
 	}
 }
 
