@@ -1,11 +1,18 @@
-# The automatic rebuild never progresses in a large cluster (open)
+# The automatic rebuild never progressed in a large cluster
 
 **Found by** a model tester, on real processes.
 
-**Symptom.** Its order holds the certificate of every participant, and nodes refuse over 256 KiB from a gateway. That happened with 200 nodes that had renewed their certificates, and in a unit test with 840 that have not; with 600, an order took 97% of the limit. Stripes beyond local repair stay lost until an operator runs `rebuild`.
+**Symptom.** Its order holds the certificate of every participant, and nodes refuse over 256 KiB from a gateway. That happened with 200 nodes that had renewed their certificates, and in a unit test with 840 that have not; with 600, an order took 97% of the limit. Stripes beyond local repair stayed lost until an operator ran `rebuild`.
 
-**Cause.** `createBatches` bounds tasks and terms, but not participants, whose certificates take 450 bytes each, or 1,300 after a renewal. Gateways rebuilt none of 800 stripes in 2 of 2 runs. The proposed fix is to split batches by their encoded size.
+**Cause.** `createBatches` bounded tasks and terms, but not participants, whose certificates take 450 bytes each, 1,300 after a renewal, and up to 3,200 after a join. A worker's sample was random, so one order involved nearly every partner group. Each participant verifies the key of every other, so such an order also costs about 100,000 signature checks for 256 stripes.
 
-**Sizes.** With 12 sites in 12 regions and no renewals, the largest order had 255,472 bytes at 600 nodes, and was served. At 840 nodes it had 312,564.
+**Fix.**
 
-**State.** Not fixed. The sender now refuses such an order and names its size, so the connection and its other calls survive (`transport.TestOversizedRequestOfAClientFailsOnlyItsOwnCall`). The expected-to-fail test is `rebuild.TestOrderOfAWorkerExceedsTheRequestLimitInALargeCluster` (840 nodes, with a mock of the limit).
+- All members of the group report the keys that follow one random start, so a round covers few key ranges. A range has 40 nodes.
+- An order has at most 70 participants.
+- An order whose encoding still exceeds the signer's request limit is closed and halved. One task has at most 28 participants, and a certificate at most 8 KiB, so that ends.
+- The signer omits an ephemeral key that is no valid X25519 key. One helper could otherwise have made every order invalid or oversized.
+
+**Rejected.** Giving gateways the operator's limit of 8 MiB keeps the quadratic cost: by calculation 600 participants and 1.4 MB make 840 MB for one order. Estimating certificate sizes needs state across rounds, and the largest allowed size admits only one task.
+
+**Tests.** `rebuild.TestWorkerRebuildsScatteredKeysOfALargeCluster`, `TestOrderThatExceedsTheRequestLimitIsDivided` (joined and renewed certificates), `TestMembersReportNeighbouringKeys`, `TestInvalidKeyOfOneHelperStopsNoOrder`, and `transport.TestOversizedRequestOfAClientFailsOnlyItsOwnCall`.
