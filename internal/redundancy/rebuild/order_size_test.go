@@ -132,7 +132,7 @@ func TestOrderThatExceedsTheRequestLimitIsDivided(t *testing.T) {
 
 func TestMembersReportNeighbouringKeys(t *testing.T) {
 	c := newMemoryCluster(t)
-	c.writeUndecodableStripes(4*maxDescribeCount)
+	c.writeUndecodableStripes(4 * maxDescribeCount)
 	ranges := map[placement.RangeIndex]bool{}
 	for _, claim := range c.newWorker(DefaultWorkerBytesPerSecond).pollMembers(t.Context(), 0) {
 		require.Len(t, claim.Keys, maxLossKeyCount)
