@@ -58,23 +58,35 @@ func computeBacklogExposure(delay, urgentWindow time.Duration) float64 {
 	return deathProbability * computeExposureProbability(DueHolderCount+1, urgentWindow)
 }
 
-// The expected values are the figures of docs/reference/threat-model.md.
-func TestExposureBoundsOfTheThreatModel(t *testing.T) {
-	const refreshesPerYear = 209 * 365 * 86400
+// computeYearlyExposure returns the expected writes that ordinary operation exposes in a year.
+func computeYearlyExposure(versionCount, gatewayCount int) float64 {
+	refreshesPerYear := float64(versionCount) * 209 * 365 * 86400
 	const erasureTime = 10*time.Second + store.DefaultErasureDelay // The node first retires the item.
-	// A second death in one group makes 400,000 writes urgent, and 12 gateways refresh 160 a second each.
-	const urgentDelay = deathDelay + 30*time.Second + 400_000*time.Second/(12*160)
+	// A second death in one group makes 400,000 secrets urgent, and a gateway refreshes 160 writes a second.
+	urgentDelay := deathDelay + 30*time.Second + time.Duration(versionCount)*400_000*time.Second/time.Duration(gatewayCount*160)
 	// A put replaces a write in 10,000 s on average, and its erasure may then be deferred.
-	const replacedFraction = float64(urgentDelay) / float64(10_000*time.Second)
+	replacedFraction := float64(urgentDelay) / float64(10_000*time.Second)
 	const delay = 20 * time.Minute
 	refreshed := computeBacklogExposure(delay+erasureTime, urgentDelay+erasureTime)
 	replaced := replacedFraction * computeBacklogExposure(delay, urgentDelay/2+store.DeferredErasureDelay)
-	require.InEpsilon(t, 0.002, refreshesPerYear*(refreshed+replaced), 0.05)
+	return refreshesPerYear * (refreshed + replaced)
+}
+
+// The expected values are the figures of docs/reference/threat-model.md.
+func TestExposureBoundsOfTheThreatModel(t *testing.T) {
+	require.InEpsilon(t, 0.002, computeYearlyExposure(1, 12), 0.05)
 	for window, expected := range map[time.Duration]float64{4 * time.Hour: 2.2e-8, 24 * time.Hour: 5.2e-4} {
 		var actual float64
 		for initialCount := range DueHolderCount {
 			actual += computeExposureProbability(initialCount, window) / DueHolderCount
 		}
 		require.InEpsilon(t, expected, actual, 0.05, "no refresh for %v", window)
+	}
+}
+
+// The expected values are the figures of docs/reference/threat-model.md for 3 versions of each secret.
+func TestExposureBoundsWithThreeVersions(t *testing.T) {
+	for gatewayCount, expected := range map[int]float64{12: 0.125, 60: 0.0025} {
+		require.InEpsilon(t, expected, computeYearlyExposure(3, gatewayCount), 0.05, "%d gateways", gatewayCount)
 	}
 }

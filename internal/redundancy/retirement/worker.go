@@ -23,13 +23,6 @@ const (
 	// An idle worker makes up to maxIdleCallsPerSecond calls, in rounds of at least minRoundInterval.
 	maxIdleCallsPerSecond = 50
 	minRoundInterval      = time.Second
-	// All workers together refresh secretsPerNodeSecond for each node, and at least minClusterRate. One
-	// death in 20 nodes a day needs 0.36 for each full node.
-	secretsPerNodeSecond = 1
-	minClusterRate       = 50
-	// A backlog that would outlast backlogDuration raises the rate, up to backlogClusterRate.
-	backlogDuration    = 2 * time.Minute
-	backlogClusterRate = 500
 	// burstCount makes up for late timers. A larger burst delays requests.
 	burstCount = 2
 	// overloadRateFraction keeps the most exposed writes served under a lasting overload.
@@ -128,6 +121,7 @@ func RefreshDueWrites(
 	var survey Survey
 	var table Table
 	var loggedAt time.Time
+	pacer := pacer{maxRate: options.MaxSecretsPerSecond}
 	for ctx.Err() == nil {
 		clusterMap := w.GetMap()
 		round := newRoundState(survey.FetchTable(ctx, w.Call, clusterMap), table)
@@ -136,7 +130,7 @@ func RefreshDueWrites(
 		nodes := slices.Collect(clusterMap.AllNodes())
 		nodeCount := len(nodes)
 		nodes = slices.DeleteFunc(nodes, func(node placement.NodeID) bool { return !assigned.OwnsNode(node) })
-		secretsPerSecond := computeRate(options.MaxSecretsPerSecond, w.countDueWrites(nodes), len(nodes), nodeCount)
+		secretsPerSecond := pacer.updateRate(w.countDueWrites(nodes), len(nodes), nodeCount)
 		w.rateBits.Store(math.Float64bits(secretsPerSecond))
 		for _, node := range nodes {
 			tasks.Go(func() { w.serveNode(ctx, node) })
@@ -156,14 +150,6 @@ func (w *worker) countDueWrites(nodes []placement.NodeID) (total float64) {
 		}
 	}
 	return total
-}
-
-// computeRate returns the share of the cluster's rate for ownedCount nodes that have dueCount writes.
-// A maxRate above backlogClusterRate replaces that.
-func computeRate(maxRate, dueCount float64, ownedCount, nodeCount int) float64 {
-	share := float64(ownedCount) / float64(nodeCount)
-	backlogRate := min(dueCount/backlogDuration.Seconds(), share*max(backlogClusterRate, maxRate))
-	return min(maxRate, max(share*minClusterRate, secretsPerNodeSecond*float64(ownedCount), backlogRate))
 }
 
 // serveNode takes pages from node for as long as each leads to a refresh. A node that lists false or
