@@ -97,3 +97,7 @@ It missed the latency target, so by itself it did not justify the full size. I r
 2. **Claims at every member.** A repair that binds a spare at a quorum, without the slowest member, might take the 47 s of rack C's best group instead of 117. That changes the [one-slot rule](one-slot.md).
 3. **A starved gateway** can only be avoided by its callers. Each generator here had one gateway; a load balancer that probes latency would remove most of the slowest 1%. That was not measured.
 4. **Hosts with less stolen time.** The same code has a p99 of 46 ms with 600 processes on one quiet machine, at a twentieth of the load. Whether the target holds at the full load on dedicated hosts is still unknown.
+
+## The question for the fourth run
+
+With 600 nodes, 40 million secrets and the collectors running throughout, what is the read p99 in a rack's repair, is the audit proved, and what else breaks only there? One machine cannot answer it: it serves a twentieth of the load with 600 nodes, and holds a four-hundredth of the secrets. The third run paused its collectors, had a backlog in every window, and preceded the changes to reads, handoffs and overload. No run has lost 5 members of a full group, or made a backup or a `rebalance` at this size.
