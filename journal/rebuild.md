@@ -109,7 +109,7 @@ The mask key of two helpers is HKDF-SHA-256 of their X25519 secret, salted with 
 
 A helper contributes only if all of these hold:
 
-- The cluster's authority certifies the order's signer as an operator or a client with all rights, and the signer of each key as a node. The order has not expired by the helper's clock.
+- The cluster's authority certifies the order's signer as an operator or a client with all rights, and the signer of each key that it uses as a node. The order has not expired by the helper's clock.
 - The requester's certificate has the order's group and incarnation, and the requester is the home of the slot.
 - The helper's signed cluster map gives the stripe to the target group, or did before an unfinished move. A client that may write the path can commit any locations, so a record alone directs no item.
 - By the helper's own record, the write is a committed version, the target is the stripe's primary group, no site has two stripes, and each helper is in a group of its stripe, as the home of its slot or as a spare.

@@ -11,6 +11,7 @@
 - All members of the group report the keys that follow one random start, so a round covers few key ranges. A range has 40 nodes.
 - An order has at most 70 participants.
 - An order whose encoding still exceeds the signer's request limit is closed and halved. One task has at most 28 participants, and a certificate at most 8 KiB, so that ends.
+- A participant verifies only the keys of the nodes that share a task with it. Without this, the script rebuilt 651 of 770 stripes in its 60 s, with 200 nodes on 8 shared cores; with it, all in about 25 s (one run each).
 - The signer omits an ephemeral key that is no valid X25519 key. One helper could otherwise have made every order invalid or oversized.
 
 **Rejected.** Giving gateways the operator's limit of 8 MiB keeps the quadratic cost: by calculation 600 participants and 1.4 MB make 840 MB for one order. Estimating certificate sizes needs state across rounds, and the largest allowed size admits only one task.

@@ -23,7 +23,7 @@ const (
 	// maxBatchBytes bounds the terms of an order with several tasks. One helper sends
 	// one target at most an eighth of them, which fits in a reply.
 	maxBatchBytes = 16 << 20
-	// maxParticipantCount bounds the nodes of an order. Each receives and verifies the key of every
+	// maxParticipantCount bounds the nodes of an order. Each receives and parses the key of every
 	// other, so the cost of an order is quadratic in them. The groups of one key range have 40 members.
 	maxParticipantCount = 70
 )
@@ -46,7 +46,7 @@ func newBatch(tasks []*plannedTask) batch {
 
 func (b *batch) addTask(task *plannedTask) {
 	b.tasks, b.byteCount = append(b.tasks, task), b.byteCount+task.byteCount
-	for node, isTarget := range task.listParticipants() {
+	for node, isTarget := range task.listParticipants(task.group) {
 		b.isTarget[node] = b.isTarget[node] || isTarget
 	}
 }
@@ -54,7 +54,7 @@ func (b *batch) addTask(task *plannedTask) {
 // hasCapacity reports whether task may join b, which has at least one.
 func (b *batch) hasCapacity(task *plannedTask, maxBytes int) bool {
 	participantCount := len(b.isTarget)
-	for node := range task.listParticipants() {
+	for node := range task.listParticipants(task.group) {
 		if _, isPresent := b.isTarget[node]; !isPresent {
 			participantCount++
 		}
@@ -92,22 +92,6 @@ func (r *rebuilder) runJob(ctx context.Context, job *bulk.Job[batch], onProgress
 // runTasks executes tasks within the budget.
 func (r *rebuilder) runTasks(ctx context.Context, tasks []*plannedTask) {
 	r.runJob(ctx, bulk.NewListJob(r.createBatches(tasks)), nil)
-}
-
-func (t *plannedTask) getHome(slot sharing.Slot) placement.NodeID {
-	return placement.NodeID{Group: t.group, Member: placement.GetPositions(t.Key, t.group)[slot]}
-}
-
-// listParticipants returns the set of helpers and targets, with true for a target.
-func (t *plannedTask) listParticipants() map[placement.NodeID]bool {
-	isTarget := map[placement.NodeID]bool{}
-	for _, source := range t.Sources {
-		isTarget[source.Node] = false
-	}
-	for slot := range t.Slots.All() {
-		isTarget[t.getHome(slot)] = true
-	}
-	return isTarget
 }
 
 // createRequests returns request for each key of nodes.
@@ -194,7 +178,7 @@ func (r *rebuilder) runBatch(ctx context.Context, b *batch) {
 }
 
 func (b *batch) getResult(taskIndex int, slot sharing.Slot, replies map[placement.NodeID]*Results) Result {
-	if reply := replies[b.tasks[taskIndex].getHome(slot)]; reply != nil && taskIndex < len(reply.Tasks) {
+	if reply := replies[b.tasks[taskIndex].getHome(b.tasks[taskIndex].group, slot)]; reply != nil && taskIndex < len(reply.Tasks) {
 		return reply.Tasks[taskIndex]
 	}
 	return Result{}

@@ -65,6 +65,20 @@ func (o *Order) checkExpiry(now time.Time) error {
 	return nil
 }
 
+// listPeers returns the set of node and of the participants in its tasks.
+func (o *Order) listPeers(node placement.NodeID) map[placement.NodeID]bool {
+	isPeer := map[placement.NodeID]bool{node: true}
+	for index := range o.Tasks {
+		participants := o.Tasks[index].listParticipants(o.TargetGroup)
+		if _, isParticipant := participants[node]; isParticipant {
+			for participant := range participants {
+				isPeer[participant] = true
+			}
+		}
+	}
+	return isPeer
+}
+
 // Source is a helper with the item that it holds.
 type Source struct {
 	Node   placement.NodeID
@@ -151,4 +165,20 @@ func selectByHelper(sources, others []Source, isIncluded bool) []Source {
 func (t *Task) findSlot(target placement.NodeID) (slot sharing.Slot, isTarget bool) {
 	slot = sharing.Slot(placement.GetPositions(t.Key, target.Group).FindPosition(target.Member))
 	return slot, t.Slots.Contains(slot)
+}
+
+func (t *Task) getHome(group placement.GroupID, slot sharing.Slot) placement.NodeID {
+	return placement.NodeID{Group: group, Member: placement.GetPositions(t.Key, group)[slot]}
+}
+
+// listParticipants returns the set of helpers and targets, with true for a target.
+func (t *Task) listParticipants(targetGroup placement.GroupID) map[placement.NodeID]bool {
+	isTarget := map[placement.NodeID]bool{}
+	for _, source := range t.Sources {
+		isTarget[source.Node] = false
+	}
+	for slot := range t.Slots.All() {
+		isTarget[t.getHome(targetGroup, slot)] = true
+	}
+	return isTarget
 }

@@ -266,11 +266,15 @@ func (s *Service) authorizeSession(request *AuthorizeRequest) (codec.Message, er
 	return &protocol.Empty{}, nil
 }
 
-// derivePairwiseKeys verifies the keys of order. The order must contain the public
-// key of privateKey, so that it is valid for one session only.
+// derivePairwiseKeys verifies the keys of the nodes that share a task with this one, and ignores the others.
+// The order must contain the public key of privateKey, so that it is valid for one session only.
 func (s *Service) derivePairwiseKeys(order *Order, privateKey *ecdh.PrivateKey) (map[placement.NodeID]*participant, error) {
 	participants, hasOwnKey := map[placement.NodeID]*participant{}, false
+	isPeer := order.listPeers(s.self.Node)
 	for _, signed := range order.Keys {
+		if claimed, err := signed.parseSigner(); err == nil && !isPeer[claimed.Node] {
+			continue
+		}
 		signer, err := signed.VerifyNodeKey(s.Credentials, getKeyPrefix(order.ID))
 		if err != nil {
 			return nil, err

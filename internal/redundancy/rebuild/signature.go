@@ -35,6 +35,15 @@ func signPayload(credentials *identity.Credentials, prefix string, payload []byt
 	}
 }
 
+// parseSigner returns the signer that the certificate names. It verifies nothing.
+func (s *Signed) parseSigner() (identity.Peer, error) {
+	certificate, err := x509.ParseCertificate(s.Certificate)
+	if err != nil {
+		return identity.Peer{}, err
+	}
+	return identity.ParsePeer(certificate)
+}
+
 // verifySigner returns the signer if an authority of credentials certifies it.
 func (s *Signed) verifySigner(credentials *identity.Credentials, prefix string) (identity.Peer, error) {
 	certificate, err := x509.ParseCertificate(s.Certificate)
