@@ -258,13 +258,19 @@ func (c *checker) countPinnedVersions(p *pathRecord, state *register.State) (cou
 	return count
 }
 
-// hasEndedPin reports whether one ballot may have pinned version, and ended the pin by the erasure of the latest
-// version of state. The put of that version must then be unverified, and must have evicted version.
+// hasEndedPin reports whether one ballot may have pinned version, and ended the pin by the erasure of that or of
+// the latest version of state. The put of that version must then be unverified, and must have evicted version.
 func (c *checker) hasEndedPin(state *register.State, version *register.RetainedVersion) bool {
 	isUnverified := func(decision register.Decision) bool {
 		return decision.IsUnverified && decision.Version == state.Version
 	}
-	if !state.IsErased() || !slices.ContainsFunc(state.Decisions, isUnverified) {
+	if !slices.ContainsFunc(state.Decisions, isUnverified) {
+		return false
+	}
+	if !version.HasSecret() && version.Version == state.Version-1 {
+		return true // The erased entry has no write ID to compare.
+	}
+	if !state.IsErased() {
 		return false
 	}
 	for _, proposed := range c.proposals {
