@@ -35,7 +35,8 @@ func newStatusCommand() *cobra.Command {
 			"the configuration file.\n\n" +
 			"The exit code is 0 only if reads and writes work, every stripe is whole, every reachable node can\n" +
 			"store items, no group is too slow for puts, no collector is revoked, no site is suspended, and\n" +
-			"no fork of the cluster map is found.",
+			"no fork of the cluster map is found. Without --wait-healthy, no other problem may require an\n" +
+			"action either, such as a failed audit, an expired certificate or a map service without a majority.",
 		Example: "  sharevault status --wait-healthy 5m\n" +
 			"  sharevault status --json | jq .summary.state,.writable_fraction",
 		Args: cobra.NoArgs,
@@ -45,7 +46,7 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			err = printReport(command.OutOrStdout(), isJSON, report, formatStatus(report))
-			if err == nil && !report.IsHealthy {
+			if err == nil && !report.IsHealthy && (timeout <= 0 || !report.IsRepaired()) {
 				return errors.New("the cluster is not healthy")
 			}
 			return err
@@ -53,7 +54,7 @@ func newStatusCommand() *cobra.Command {
 	}
 	flags.addFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report, with every node, as JSON")
-	command.Flags().DurationVar(&timeout, "wait-healthy", 0, "wait up to this long for the exit code to be 0")
+	command.Flags().DurationVar(&timeout, "wait-healthy", 0, "wait up to this long until every stripe is whole, and reads and writes work")
 	return command
 }
 
@@ -67,7 +68,7 @@ func collectStatus(ctx context.Context, configFile string, timeout time.Duration
 	for deadline := time.Now().Add(timeout); ; {
 		report, err := collectSummary(ctx, collector, configFile, time.Until(deadline))
 		// Waiting ends neither a revocation nor a fork of the map.
-		if err != nil || report.IsHealthy || !report.IsWhole || !time.Now().Before(deadline) {
+		if err != nil || report.IsRepaired() || !report.IsWhole || !time.Now().Before(deadline) {
 			return report, err
 		}
 		if timing.SleepFor(ctx, summaryInterval) != nil {

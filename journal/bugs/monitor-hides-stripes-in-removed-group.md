@@ -10,4 +10,4 @@
 
 **Test.** `monitor.TestIncompleteMapChangeRequiresAction`.
 
-**Leads,** by reading. A group that has another problem, such as a repair backlog, reports no fork until that ends. A fork that only the map service shows reaches `status`, but not the monitor.
+A fork beside another problem was [fixed later](status-page-misleads.md).

@@ -10,6 +10,7 @@ import (
 
 var templateFunctions = template.FuncMap{
 	"formatCount":    formatCount,
+	"formatQuantity": formatQuantity,
 	"formatRate":     formatRate,
 	"formatLatency":  formatLatency,
 	"formatDuration": formatDuration,
@@ -27,6 +28,14 @@ func formatCount(count uint64) string {
 		text = text[:index] + "," + text[index:]
 	}
 	return text
+}
+
+// formatQuantity needs a noun with a regular plural.
+func formatQuantity(count uint64, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return formatCount(count) + " " + noun
 }
 
 // formatEstimate keeps 4 significant digits of count.

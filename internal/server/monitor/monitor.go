@@ -58,6 +58,8 @@ type Monitor struct {
 	gateways *gatewayScraper
 	repairs  repairTracker
 	backlogs backlogTracker
+	// provedUntil is that of the last poll in which a collector answered.
+	provedUntil *time.Time
 }
 
 // Open returns a monitor that has no data until [Monitor.Run] has polled once.
@@ -130,6 +132,7 @@ func (m *Monitor) pollCluster(ctx context.Context) *snapshot {
 		return current
 	}
 	if servers.HasMapLeader() {
+		current.report.SetServers(servers)
 		m.collector.CheckMapService(ctx, current.report, m.collector.GetMapService().Get)
 	}
 	m.evaluateSnapshot(current, servers)
@@ -143,6 +146,10 @@ func (m *Monitor) evaluateSnapshot(current *snapshot, servers status.Servers) {
 	m.backlogs.addReport(current.report, current.polledAt)
 	current.repair = m.repairs.addReport(current.report, current.polledAt)
 	current.report.Summarize(current.polledAt)
+	if servers.CountCollectors() > 0 {
+		m.provedUntil = current.report.ProvedUntil
+	}
+	current.report.ProvedUntil = m.provedUntil
 }
 
 // logChanges records each node that stops or starts answering, and each change of the cluster's state.

@@ -77,10 +77,10 @@ func TestPageRefreshesAlthoughAllOtherRequestsFail(t *testing.T) {
 
 func verifyLayout(t *testing.T, page *browsertest.Page) {
 	t.Helper()
-	for _, width := range []int64{390, 800, 1480} {
+	for _, width := range []int64{320, 390, 800, 1480} {
 		page.SetViewport(width, 600)
-		if browsertest.Evaluate[bool](page, `[document.documentElement, ...document.querySelectorAll(".card")].some(box => box.scrollWidth > box.clientWidth)`) {
-			t.Errorf("content overflows at a width of %d pixels", width)
+		if text := browsertest.Evaluate[string](page, `[...document.querySelectorAll(".card"), document.documentElement].find(box => box.scrollWidth > box.clientWidth)?.outerHTML ?? ""`); text != "" {
+			t.Errorf("content overflows at a width of %d pixels: %.200s", width, text)
 		}
 	}
 }

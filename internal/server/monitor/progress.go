@@ -41,6 +41,8 @@ type repairTracker struct {
 	lastPolledAt time.Time
 	intervals    []rebuildInterval
 	current      repairProgress
+	// hasFoundBacklog is true once a report has shown current as active.
+	hasFoundBacklog bool
 	// finished is the last repair that rebuilt an item.
 	finished repairProgress
 }
@@ -67,11 +69,14 @@ func (t *repairTracker) addReport(report *status.Report, now time.Time) repairPr
 	progress := t.current
 	t.estimateRemainingTime(&progress, report, now)
 	if progress.IsActive {
+		t.hasFoundBacklog = true
 		return progress
 	}
-	if t.current = (repairProgress{}); progress.RebuiltCount > 0 {
+	// Items that no poll has found missing, such as the late ones of puts, replace no repair.
+	if progress.RebuiltCount > 0 && (t.hasFoundBacklog || t.finished.RebuiltCount == 0) {
 		t.finished = repairProgress{RebuiltCount: progress.RebuiltCount, StartedAt: progress.StartedAt, EndedAt: now}
 	}
+	t.current, t.hasFoundBacklog = repairProgress{}, false
 	return t.finished
 }
 

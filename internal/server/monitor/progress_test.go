@@ -39,3 +39,17 @@ func TestRepairProgressFollowsTheSlowestGroup(t *testing.T) {
 		t.Fatalf("progress is %+v, expected a finished repair of 2000 items in 8 s", progress)
 	}
 }
+
+func TestLateItemDoesNotReplaceTheLastRepair(t *testing.T) {
+	c, now := statustest.NewCluster(t, 4, 1), time.Unix(1000, 0)
+	var tracker repairTracker
+	for _, step := range []struct{ rebuiltCount, awaitingCount, expectedCount uint64 }{
+		{0, 1000, 0}, {1000, 0, 1000}, {1001, 0, 1000}, {1001, 5, 0}, {1006, 0, 5},
+	} {
+		c.SetBacklog(0, step.rebuiltCount, step.awaitingCount)
+		now = now.Add(2 * time.Second)
+		if progress := tracker.addReport(c.NewReport(), now); progress.RebuiltCount != step.expectedCount {
+			t.Fatalf("progress is %+v after step %+v", progress, step)
+		}
+	}
+}

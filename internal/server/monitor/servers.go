@@ -18,7 +18,7 @@ var mapServerFamilies = []family[mapservice.ServerStatus]{
 var mapServiceFamilies = []family[*status.Report]{
 	{"map_service_has_leader", "1 if a map server leads, so that the cluster map can change.", gauge,
 		func(r *status.Report) float64 { return metrics.ConvertBool(r.HasMapLeader()) }},
-	{"map_service_differs", "1 if its map may differ from that of an otherwise healthy cluster.", gauge,
+	{"map_service_differs", "1 if its map is forked, or may differ from that of an otherwise healthy cluster.", gauge,
 		func(r *status.Report) float64 { return metrics.ConvertBool(r.MapServiceProblem != "") }},
 }
 

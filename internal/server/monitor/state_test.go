@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/server/monitor/browsertest"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/server/status/statustest"
@@ -60,4 +61,24 @@ func TestStalledPollsAreNotHealthy(t *testing.T) {
 	m.latest.Store(&snapshot{expiresAt: time.Now().Add(-time.Second), report: c.NewReport()})
 	require.Equal(t, 503, sendRequest(m, "GET", "/cluster/healthz", token).Code)
 	require.Contains(t, sendRequest(m, "GET", "/", token).Body.String(), "No data")
+}
+
+func TestDeadCollectorsKeepTheLastProvedTime(t *testing.T) {
+	c := statustest.NewCluster(t, 4, 1)
+	m, _ := newTestMonitor(t, c)
+	proved := c.LogCollectors[0]
+	c.LogCollectors[0] = logship.Status{Address: proved.Address, Error: "connection refused"}
+	current := pollTestCluster(m, c, time.Now())
+	require.Equal(t, &proved.AuditedUntil, current.report.ProvedUntil)
+	require.Equal(t, "Unknown", newPageView(current).Audit.Label)
+
+	c.LogCollectors[0] = logship.Status{Address: proved.Address, Failure: "secrecy is violated"}
+	require.Nil(t, pollTestCluster(m, c, time.Now()).report.ProvedUntil)
+}
+
+func TestPageNamesReadyGatewaysThatFailRequests(t *testing.T) {
+	c := statustest.NewCluster(t, 4, 1)
+	c.Gateways[0].Reads = status.RequestCounts{FailedCount: 9}
+	m, _ := newTestMonitor(t, c)
+	require.Equal(t, serverView{levelWarning, "Gateways", "3 of 3 ready, 1 with failed requests"}, newPageView(m.getSnapshot()).Servers[0])
 }

@@ -167,14 +167,14 @@ func newAuditView(report *status.Report, now time.Time) (view auditView) {
 	switch {
 	case report.HasAuditFailed(now):
 		view.state = state{levelCritical, "Failed"}
+	case !hasAnswer:
+		view.state = state{levelWarning, "Unknown"}
 	case view.Lag > status.MaxAuditLag:
 		view.state = state{levelWarning, "Behind"}
 	case view.Lag > 0:
 		view.state = state{levelGood, "Proved"}
-	case hasAnswer:
-		view.state = state{levelBusy, "Starting"}
 	default:
-		view.state = state{levelWarning, "Unknown"}
+		view.state = state{levelBusy, "Starting"}
 	}
 	return view
 }
@@ -196,6 +196,10 @@ func newServerViews(report *status.Report, now time.Time) []serverView {
 		newView("Gateways", "ready", report.CountServingGateways(), len(report.Gateways), 1),
 		newView("Collectors", "answer", report.CountCollectors(), len(report.LogCollectors), 1),
 		newView("Map servers", "vote", report.CountMapServers(), len(report.MapServers), len(report.MapServers)/2+1),
+	}
+	if count := report.CountFailingGateways(); count > 0 {
+		views[0].Level = levelWarning
+		views[0].Text += fmt.Sprintf(", %d with failed requests", count)
 	}
 	if certificates := report.ListCertificates(); len(certificates) > 0 {
 		first := certificates[0]

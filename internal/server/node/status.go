@@ -41,6 +41,8 @@ func (n *node) getStatus() *status.Node {
 	report.IsScanComplete = report.IsScanComplete && hasMargins
 	report.NoSpareStripeCount, report.OneSpareStripeCount, report.TwoSpareStripeCount = uint64(margins[0]+margins[1]), uint64(margins[2]), uint64(margins[3])
 	report.WorkerCount, report.FalseEvidence = uint64(n.broker.CountWorkers()), n.listFalseEvidence()
+	pathCount, rangeCount := n.replica.CountReadablePaths()
+	report.ReadablePathCount, report.VoterRangeCount = uint64(pathCount), uint64(rangeCount)
 	lostStripeCount, lostGroupCount := n.replica.CountLostStripes()
 	report.LostStripeCount, report.MaxLostGroupCount = uint64(lostStripeCount), uint8(min(lostGroupCount, placement.StripeCount))
 	n.replica.VisitHandoffs(func(index placement.RangeIndex, holder placement.GroupID, stripeCount, secretCount int) {

@@ -67,6 +67,16 @@ func (g *Gateway) getAddress() string { return strings.TrimPrefix(g.URL, "https:
 // isServing is false if the state of g is unknown.
 func (g *Gateway) isServing() bool { return g.Error == "" && g.Problem == "" }
 
+// missesGroup reports whether g reaches too few members of some group for a quorum.
+func (g *Gateway) missesGroup() bool {
+	for _, count := range g.UnreachableCounts {
+		if placement.GroupSize-count < placement.MinActiveMemberCount {
+			return true
+		}
+	}
+	return false
+}
+
 func getReads(gateway *Gateway) RequestCounts  { return gateway.Reads }
 func getWrites(gateway *Gateway) RequestCounts { return gateway.Writes }
 
@@ -89,6 +99,16 @@ func (s *Servers) SumWrites() RequestCounts { return s.sumRequests(getWrites) }
 func (s *Servers) CountServingGateways() (count int) {
 	for index := range s.Gateways {
 		if s.Gateways[index].isServing() {
+			count++
+		}
+	}
+	return count
+}
+
+// CountFailingGateways counts the ready gateways at which recent reads or writes have failed.
+func (s *Servers) CountFailingGateways() (count int) {
+	for index := range s.Gateways {
+		if gateway := &s.Gateways[index]; gateway.isServing() && (gateway.Reads.IsFailing() || gateway.Writes.IsFailing()) {
 			count++
 		}
 	}
@@ -152,7 +172,9 @@ func (s *Servers) listFailureProblems(
 	operations string, failingState State, getCounts func(*Gateway) RequestCounts,
 ) []Problem {
 	total := s.sumRequests(getCounts)
-	problem := Problem{State: StateDegraded, Text: fmt.Sprintf("Failed %s: %s", operations, total.describeFailures())}
+	problem := Problem{
+		State: StateDegraded, Text: fmt.Sprintf("Failed %s: %s", operations, total.describeFailures()), mayFollowOutage: true,
+	}
 	if total.IsFailing() {
 		problem.State = failingState
 	}
@@ -166,6 +188,9 @@ func (s *Servers) listFailureProblems(
 		if host := getHost(address); counts.FailedCount > maxFailedCount {
 			maxFailedCount = counts.FailedCount
 			problem.Action = "Check the load of the gateway on " + host + ", and its routes to the nodes:"
+			if s.Gateways[index].missesGroup() {
+				problem.Action = "Check the routes from " + host + " to the nodes:"
+			}
 			problem.Command = formatLogCommand(host, "gateway")
 		}
 	}

@@ -206,7 +206,7 @@ func (r *Report) listMapProblems() (problems []Problem) {
 			State: StateDegraded, Text: "The cluster map may differ from that of the map service",
 			Details: []string{r.MapServiceProblem}, Action: "Compare the maps:", Command: "sharevault map show",
 		}
-		if !r.IsHealthy {
+		if r.isMapForked {
 			problem.State = StateActionRequired
 		} else if r.MovingRangeCount > 0 {
 			problem.State = StateRepairing // Each step of a rebalancing reaches the service first.

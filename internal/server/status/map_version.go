@@ -11,12 +11,16 @@ import (
 )
 
 // reportMapProblem sets g.Problem to the number of members for which hasProblem is true, and text. A single
-// member may be lying. An earlier problem stays, except a recovery, for which no donor with another map counts.
+// member may be lying. An earlier problem follows it, except a recovery, for which no donor with another map counts.
 func (g *Group) reportMapProblem(hasProblem func(*Node) bool, text string) {
-	isFirstCause := g.Problem == "" || g.isAwaitingDonors()
-	if count := len(g.selectNodes(hasProblem)); count >= register.WitnessCount && isFirstCause {
-		g.hasMapProblem, g.Problem = true, fmt.Sprintf("%d nodes have %s", count, text)
+	count := len(g.selectNodes(hasProblem))
+	if count < register.WitnessCount || g.hasMapProblem {
+		return
 	}
+	if text = fmt.Sprintf("%d nodes have %s", count, text); g.Problem != "" && !g.isAwaitingDonors() {
+		text += "; " + g.Problem
+	}
+	g.hasMapProblem, g.Problem = true, text
 }
 
 // checkMapVersion sets g.Problem if the members have a later map than version, because the
@@ -37,12 +41,14 @@ func (g *Group) checkMapFork(clusterMap *placement.Map) {
 }
 
 // CheckMapService sets report.MapServiceProblem, and clears report.IsHealthy if the map service has not ordered
-// the map of c. It skips an unhealthy report, which the timeout for the service would delay during an outage.
+// the map of c. Of an unhealthy cluster it reports only that, and asks only a service with a leader: the
+// timeout would delay the report during an outage. Call it after [Report.SetServers].
 func (c *Collector) CheckMapService(ctx context.Context, report *Report, getStoredMap mapsync.StoredMapGetter) {
-	if !report.IsHealthy {
+	if !report.IsHealthy && !report.HasMapLeader() {
 		return
 	}
-	if err := c.exchanger.CompareStoredMap(ctx, getStoredMap); err != nil {
-		report.MapServiceProblem, report.IsHealthy = err.Error(), !errors.Is(err, mapsync.ErrForkedMap)
+	err := c.exchanger.CompareStoredMap(ctx, getStoredMap)
+	if report.isMapForked = errors.Is(err, mapsync.ErrForkedMap); report.isMapForked || err != nil && report.IsHealthy {
+		report.MapServiceProblem, report.IsHealthy = err.Error(), !report.isMapForked
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/cluster/mapservice"
 	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/storage/replica/replicatest"
@@ -52,6 +53,10 @@ func TestMapThatTheServiceHasNotOrderedIsUnhealthy(t *testing.T) {
 	require.False(t, report.IsHealthy)
 	require.Contains(t, report.MapServiceProblem, "has not ordered version")
 
+	report = &Report{Servers: Servers{MapServers: []mapservice.ServerStatus{{IsLeader: true}}}}
+	collector.CheckMapService(t.Context(), report, func(context.Context) (uint64, []byte, error) { return 1, mapsync.EncodeMap(earlier), nil })
+	require.Contains(t, report.MapServiceProblem, "has not ordered version", "beside another problem")
+
 	report = checkService(earlier, context.DeadlineExceeded)
 	require.True(t, report.IsHealthy)
 	require.Contains(t, report.MapServiceProblem, "was not compared")
@@ -65,4 +70,13 @@ func TestMapOfASupersededGenerationIsAProblem(t *testing.T) {
 	group.Nodes[0].MapVersion = 7
 	group.checkMapFork(clusterMap)
 	require.Contains(t, group.Problem, "2 nodes have a cluster map of a superseded generation")
+}
+
+func TestForkedMapIsReportedBesideAnotherProblem(t *testing.T) {
+	clusterMap, group := &placement.Map{Version: placement.GenerationSize + 1}, &Group{Problem: "5 stripes await repair"}
+	group.Nodes[0], group.Nodes[1] = &Node{MapVersion: 7, IsCaughtUp: true}, &Node{MapVersion: 7, IsCaughtUp: true}
+	group.checkMapFork(clusterMap)
+	require.True(t, group.NeedsMapChange())
+	require.Contains(t, group.Problem, "superseded generation")
+	require.Contains(t, group.Problem, "5 stripes await repair")
 }

@@ -131,6 +131,8 @@ type Node struct {
 	DiskBytes      uint64 `json:"disk_bytes"`
 	SyncCount      uint64 `json:"syncs"`
 	IsDiskFull     bool   `json:"is_disk_full"`
+	// ReadablePathCount counts the secrets in the VoterRangeCount key ranges on which the node votes.
+	ReadablePathCount, VoterRangeCount uint64 `json:"-"`
 	// SyncMicroseconds is the duration of the last measured sync, or the age of a pending one if that is more.
 	SyncMicroseconds uint64 `json:"sync_microseconds"`
 	// ClientCertificates are those of the node's recent callers that expire first.
@@ -179,7 +181,7 @@ func (n *Node) Code(c *codec.Codec) {
 	codec.List(c, &n.Handoffs, (*Handoff).Code)
 	for _, field := range append(n.listFields(), &n.RecordCount, &n.ItemCount, &n.LiveBytes, &n.DiskBytes, &n.SyncCount,
 		&n.SyncMicroseconds, &n.WorkerCount, &n.MapVersion, &n.MapFingerprint, &n.LostStripeCount,
-		&n.MaxRetiredHolderCount, &n.OverexposedWaitSeconds, &n.InheritedVersion) {
+		&n.MaxRetiredHolderCount, &n.OverexposedWaitSeconds, &n.InheritedVersion, &n.ReadablePathCount, &n.VoterRangeCount) {
 		codec.Uint(c, field)
 	}
 }

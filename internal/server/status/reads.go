@@ -180,32 +180,24 @@ func (s *readSources) evaluateReads() (result availability) {
 	return result
 }
 
-// estimateSecretCount extrapolates from the items of the groups whose own stripes are whole. It returns nil
-// without such a group.
+// estimateSecretCount extrapolates from the groups in which most members count their readable paths. It takes
+// the median of each, which one liar cannot choose. It returns nil without such a group.
 func (r *Report) estimateSecretCount() *uint64 {
 	rangeCounts := r.clusterMap.CountRanges()
-	var itemCount, rangeCount float64
+	var secretCount, rangeCount float64
 	for index := range r.Groups {
 		group := &r.Groups[index]
-		if !group.IsScanComplete || group.UndecodableStripeCount > 0 {
-			continue
+		var countsPerRange []float64
+		for _, node := range group.selectNodes(func(node *Node) bool { return node.VoterRangeCount > 0 }) {
+			countsPerRange = append(countsPerRange, float64(node.ReadablePathCount)/float64(node.VoterRangeCount))
 		}
-		rangeCount += float64(rangeCounts[group.ID])
-		// A member holds one item of a key, which bounds what a liar adds.
-		maxItemCount := group.getMedianRecordCount()
-		for _, node := range group.selectNodes(func(*Node) bool { return true }) {
-			itemCount += float64(min(node.ItemCount, maxItemCount))
-		}
-		if group.IncompleteStripeCount > 0 {
-			itemCount += float64(min(group.AwaitingRepairCount, maxItemCount*placement.SpareCount))
-		}
-		if r.ReachableNodeCount < r.NodeCount {
-			// These stripes belong to the ranges of an absent group, which rangeCount lacks.
-			itemCount -= float64(min(group.HandedOffStripeCount, maxItemCount)) * placement.SlotsPerStripe
+		if slices.Sort(countsPerRange); 2*len(countsPerRange) > placement.GroupSize {
+			rangeCount += float64(rangeCounts[group.ID])
+			secretCount += float64(rangeCounts[group.ID]) * countsPerRange[len(countsPerRange)/2]
 		}
 	}
 	if rangeCount == 0 {
 		return nil
 	}
-	return new(uint64(math.Round(max(itemCount, 0) / placement.SlotsPerStripe / rangeCount * placement.RangeCount)))
+	return new(uint64(math.Round(secretCount / rangeCount * placement.RangeCount)))
 }

@@ -23,7 +23,7 @@ type Report struct {
 	IsServing bool `json:"is_serving"`
 	// IsHealthy is true if, in addition, every stripe is whole, UnwritableNodeCount is 0, no group is too slow
 	// for puts, none of LogCollectors is revoked, and no fork of the map was found. After [Report.Summarize],
-	// reads and writes must also be known to work.
+	// reads and writes must also be known to work, and no problem may require an action.
 	IsHealthy          bool `json:"is_healthy"`
 	NodeCount          int  `json:"nodes"`
 	ReachableNodeCount int  `json:"reachable_nodes"`
@@ -45,9 +45,11 @@ type Report struct {
 	Counters
 	Exposure
 	Groups []Group `json:"groups"`
-	// Servers is set only by the calls that ask them. IsHealthy ignores their verdicts and outages.
+	// Servers is set only by the calls that ask them.
 	Servers
 	clusterMap *placement.Map
+	// isMapForked is true if MapServiceProblem is a fork.
+	isMapForked bool
 	// expiredCertificates are those of the nodes that are unreachable for that reason.
 	expiredCertificates []Certificate
 }

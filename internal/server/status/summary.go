@@ -14,14 +14,14 @@ const allWorkingText = "Reads and writes work."
 // Service says what works for a client that reaches the reachable nodes.
 type Service struct {
 	Summary Summary `json:"summary"`
-	// IsWhole is [Report.IsHealthy] without its condition that reads and writes work.
+	// IsWhole is [Report.IsHealthy] without its condition on the state of Summary.
 	IsWhole bool `json:"is_whole"`
 	// The fractions are those of all keys. A write is a put. They and the tolerances are nil if they are unknown.
 	ReadableFraction *float64   `json:"readable_fraction"`
 	WritableFraction *float64   `json:"writable_fraction"`
 	ReadTolerance    *Tolerance `json:"tolerable_losses_for_reads"`
 	WriteTolerance   *Tolerance `json:"tolerable_losses_for_writes"`
-	// SecretCount is an estimate that includes restorable deletions. It is nil if it is unknown.
+	// SecretCount estimates the paths whose latest version is readable. It is nil if it is unknown.
 	SecretCount *uint64 `json:"secrets"`
 	// ProvedUntil is the time up to which the audit proves every claim since its last finding, or nil.
 	ProvedUntil *time.Time `json:"audit_proved_until"`
@@ -41,7 +41,7 @@ type Summary struct {
 	// NextAction and NextCommand are empty in [StateHealthy].
 	NextAction  string `json:"next_action,omitempty"`
 	NextCommand string `json:"next_command,omitempty"`
-	// Problems has the most severe first.
+	// Problems has the most severe first, but an outage precedes its effects.
 	Problems []Problem `json:"problems"`
 }
 
@@ -56,6 +56,8 @@ type Problem struct {
 	Command string `json:"command"`
 	// lowersAvailability is true for a fault of nodes that the fractions and tolerances reflect.
 	lowersAvailability bool
+	// mayFollowOutage is true for a problem that the outage of a group can cause, and whose remedy then comes second.
+	mayFollowOutage bool
 }
 
 // FormatLine returns all fields of s but Problems.
@@ -67,7 +69,7 @@ func (s *Summary) FormatLine() string {
 	return strings.Join(strings.Fields(fmt.Sprintf("%s. %s %s %s", s.State, s.Service, s.Tolerance, next)), " ")
 }
 
-// Summarize sets r.Service, and clears IsHealthy unless reads and writes work. Call it once, after
+// Summarize sets r.Service, and clears IsHealthy from [StateActionRequired] on. Call it once, after
 // [Report.SetServers] and after setting each [BacklogHistory].
 func (r *Report) Summarize(now time.Time) {
 	r.Service = &Service{
@@ -85,8 +87,12 @@ func (r *Report) Summarize(now time.Time) {
 	} else {
 		r.summarizeReplies(now)
 	}
-	r.IsWhole, r.IsHealthy = r.IsHealthy, r.IsHealthy && r.Summary.State.IsWorking()
+	r.IsWhole, r.IsHealthy = r.IsHealthy, r.IsHealthy && r.Summary.State.GetSeverity() < StateActionRequired.GetSeverity()
 }
+
+// IsRepaired reports whether every stripe is whole, and reads and writes work. Waiting can make it true,
+// but ends no other problem that requires an action.
+func (s *Service) IsRepaired() bool { return s.IsWhole && s.Summary.State.IsWorking() }
 
 func (r *Report) summarizeReplies(now time.Time) {
 	reads, writes, signedSet := r.evaluateReads(), r.evaluateWrites(), r.evaluateSignedSet()
@@ -114,7 +120,7 @@ func (r *Report) summarizeReplies(now time.Time) {
 		problem.State = selectWorse(problem.State, nodeState)
 		problems = slices.Insert(slices.Delete(problems, cause, cause+1), 0, problem)
 		if min(reads.fraction, writes.fraction) == 1 {
-			sortProblems(problems)
+			r.sortCauseFirst(problems)
 		}
 	} else if min(reads.fraction, writes.fraction) < 1 {
 		problems = slices.Insert(problems, 0, Problem{
@@ -128,6 +134,18 @@ func (r *Report) summarizeReplies(now time.Time) {
 	for _, problem := range slices.Backward(problems) {
 		r.Summary.State = selectWorse(r.Summary.State, problem.State)
 		r.Summary.NextAction, r.Summary.NextCommand = problem.Action, problem.Command
+	}
+}
+
+// sortCauseFirst sorts problems, which include a fault of the nodes. While a group cannot serve, the
+// first is no possible effect of that.
+func (r *Report) sortCauseFirst(problems []Problem) {
+	sortProblems(problems)
+	if slices.ContainsFunc(r.Groups, func(g Group) bool { return !g.HasQuorum() || g.UndecodableStripeCount > 0 }) {
+		index := slices.IndexFunc(problems, func(problem Problem) bool { return !problem.mayFollowOutage })
+		cause := problems[index]
+		copy(problems[1:], problems[:index])
+		problems[0] = cause
 	}
 }
 
@@ -202,8 +220,8 @@ func describeResult(fraction float64, requests RequestCounts) string {
 	case fraction < 1:
 		return fmt.Sprintf("fail for %s of the keys", FormatPercentage(1-fraction))
 	case requests.IsFailing():
-		return fmt.Sprintf("fail for %s of the requests at the gateways",
-			FormatPercentage(requests.getFailureFraction()))
+		return fmt.Sprintf("failed for %s of the requests at the gateways in the last %.0f s",
+			FormatPercentage(requests.getFailureFraction()), RequestWindow.Seconds())
 	default:
 		return "work"
 	}

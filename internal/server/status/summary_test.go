@@ -232,3 +232,23 @@ func TestMapWithTooFewRegionsIsAtRisk(t *testing.T) {
 	c.Map.Sites[1].Region = c.Map.Sites[0].Region
 	require.Contains(t, c.Summarize().Summary.Problems[0].Text, "The loss of one region can destroy secrets")
 }
+
+func TestProblemThatRequiresAnActionIsUnhealthy(t *testing.T) {
+	for _, scenario := range statustest.Scenarios {
+		c := statustest.NewCluster(t, 12, 5)
+		scenario.ApplyFault(c)
+		switch report := c.Summarize(); scenario.Name {
+		case "failed audit", "map service lost", "expired node certificate":
+			require.False(t, report.IsHealthy, scenario.Name)
+			require.True(t, report.IsRepaired(), scenario.Name)
+		case "intact", "on spares", "dead collector", "map server lost", "expiring certificate":
+			require.True(t, report.IsHealthy, scenario.Name)
+		}
+	}
+}
+
+func TestLiarCannotChangeTheSecretCount(t *testing.T) {
+	c := statustest.NewCluster(t, 12, 5)
+	c.Nodes[0][0].ReadablePathCount, c.Nodes[1][0].VoterRangeCount = 1<<60, 1<<60
+	require.InEpsilon(t, statustest.SecretCount, *c.Summarize().SecretCount, 1e-6)
+}

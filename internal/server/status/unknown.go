@@ -78,7 +78,8 @@ func (r *Report) summarizeUnknown(service string, now time.Time) Summary {
 	problems := slices.Concat([]Problem{first}, r.listTrustProblems(), r.listServerProblems(now))
 	sortProblems(problems)
 	if r.SumReads().IsFailing() || r.SumWrites().IsFailing() {
-		service = "Requests fail at the gateways. How many keys that affects is unknown."
+		service = fmt.Sprintf("Requests failed at the gateways in the last %.0f s. How many keys that affects is unknown.",
+			RequestWindow.Seconds())
 	}
 	return Summary{
 		State: problems[0].State, Service: service, NextAction: problems[0].Action, NextCommand: problems[0].Command,

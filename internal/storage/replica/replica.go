@@ -131,6 +131,8 @@ type keyRange struct {
 	active                map[placement.KeyID]*keyState
 	// primaryCount counts the stripes for which a committed value names this group as the primary group.
 	primaryCount int
+	// readableCount counts the paths whose committed latest version is readable.
+	readableCount int
 	// peakActiveCount is the largest size that a sweep found in the current active map.
 	peakActiveCount int
 	// changeCount counts the calls of [Replica.invalidateRead].
@@ -288,6 +290,8 @@ func (r *Replica) saveRecord(keys *keyRange, state *keyState, record *register.R
 		previous := &scratch.previous
 		*previous, state.record = state.record.Committed, *record
 		keys.replaceBallot(state.key, previous.Ballot, record.Committed.Ballot)
+		keys.countReadablePath(&previous.State, -1)
+		keys.countReadablePath(&record.Committed.State, 1)
 		r.indexChangedWrites(keys, state.key, &previous.State, &record.Committed.State)
 		r.scheduleExpiry(keys, state.key, &previous.State, &record.Committed.State)
 		r.retireItems(state, &previous.State)

@@ -19,7 +19,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
-	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
@@ -142,21 +141,5 @@ func TestPurgedPathKeepsItsRecords(t *testing.T) {
 			}
 		}
 		knownbugtest.ExpectSymptom(t, "destroyed-paths-keep-their-records", recordCount == len(c.listNodes()), "%d nodes keep a record", recordCount)
-	})
-}
-
-func TestStatusCountsRetainedVersionsAsSecrets(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
-		const secretCount = 20
-		secrets := c.createRetainingPaths(secretCount)
-		c.writeSecrets(c.client, secrets)
-		c.writeSecrets(c.client, secrets)
-		time.Sleep(5 * time.Second)
-		report := c.waitForReport("the secrets are counted", func(report *status.Report) bool {
-			report.Summarize(time.Now())
-			return report.IsHealthy && report.SecretCount != nil
-		})
-		knownbugtest.ExpectSymptom(t, "status-miscounts", *report.SecretCount > secretCount*6/5,
-			"status counts %d of %d secrets", *report.SecretCount, secretCount)
 	})
 }

@@ -52,7 +52,8 @@ func NewCluster(t testing.TB, siteCount, groupsPerSite int) *Cluster {
 			c.Nodes[group][member] = &status.Node{
 				IsCaughtUp: true, IsScanComplete: true, WorkerCount: 1, Members: placement.AllMembers,
 				Epoch: placement.Epoch{Number: 1799338697854, Nonce: 1}, RecordCount: uint64(recordCount),
-				ItemCount: uint64(math.Round(recordCount * placement.SlotsPerStripe / placement.GroupSize)),
+				ItemCount:         uint64(math.Round(recordCount * placement.SlotsPerStripe / placement.GroupSize)),
+				ReadablePathCount: uint64(recordCount), VoterRangeCount: uint64(rangeCount),
 				Resources: status.Resources{CertificateExpiryUnixSeconds: expiry},
 			}
 		}

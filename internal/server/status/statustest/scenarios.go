@@ -169,8 +169,24 @@ var Scenarios = []Scenario{
 	}, status.StateWritesFailing, "Reads work. Writes fail for ", "/proc/pressure/io", "150 nodes with a slow disk"},
 	{"failed writes", func(c *Cluster) {
 		c.Gateways[1].Writes = status.RequestCounts{AnsweredCount: 75, FailedCount: 25}
-	}, status.StateWritesFailing, "Reads work. Writes fail for 25% of the requests", "root@gateway1",
+	}, status.StateWritesFailing, "Reads work. Writes failed for 25% of the requests at the gateways in the last 30 s", "root@gateway1",
 		"25 of 100 in the last 30 s"},
+	{"partitioned site with a gateway", func(c *Cluster) {
+		c.RemoveSites(0)
+		c.Gateways[1].Writes = status.RequestCounts{FailedCount: 25}
+	}, status.StateWritesFailing, "Writes failed for 100% of the requests", "ssh root@n0-0.example.com", "25 of 25"},
+	{"failures beside a dead node", func(c *Cluster) {
+		c.RemoveNode(0, 0)
+		c.Gateways[1].Writes = status.RequestCounts{FailedCount: 25}
+	}, status.StateWritesFailing, "Writes failed for 100% of the requests", "root@gateway1", "Check the load"},
+	{"failures of a gateway without routes", func(c *Cluster) {
+		c.disconnectGateways(1, 0, 1)
+		c.Gateways[0].Writes = status.RequestCounts{FailedCount: 25}
+	}, status.StateWritesFailing, "Writes failed for 100% of the requests", "root@gateway0", "Next: Check the routes from gateway0"},
+	{"gap of the audit after a lost site", func(c *Cluster) {
+		c.RemoveSites(0)
+		c.LogCollectors[0].IsProved, c.LogCollectors[0].Failure = false, "secrecy has a gap"
+	}, status.StateActionRequired, allWorks, "ssh root@n0-0.example.com", "secrecy has a gap"},
 	{"one failed write", func(c *Cluster) {
 		c.Gateways[1].Writes = status.RequestCounts{AnsweredCount: 999, FailedCount: 1}
 	}, status.StateHealthy, allWorks, "", "Reads tolerate"},
