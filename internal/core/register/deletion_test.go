@@ -25,6 +25,8 @@ func TestDeletionTransitions(t *testing.T) {
 	retained := Value{Version: 1, DeletedAt: 50, Deletion: DeletionSoft, RetainedUntil: 100}
 	erased, purged := Value{Version: 1, DeletedAt: 50}, Value{Version: 1, DeletedAt: 50, Deletion: DeletionPurged}
 	destroyed := Value{Version: 1, DeletedAt: 50, Deletion: DeletionDestroyed}
+	undeleted := readable
+	undeleted.EndedDeletions = EndedDeletions{FirstAt: 50, LastAt: 50}
 	for name, test := range map[string]struct {
 		commands   []Command
 		expected   Value
@@ -32,7 +34,7 @@ func TestDeletionTransitions(t *testing.T) {
 	}{
 		"soft delete":                      {[]Command{put, soft}, retained, false},
 		"second soft delete":               {[]Command{put, soft, makeDelete(DeletionSoft, 200)}, retained, false},
-		"undelete":                         {[]Command{put, soft, undelete}, readable, false},
+		"undelete":                         {[]Command{put, soft, undelete}, undeleted, false},
 		"undelete of a readable version":   {[]Command{put, undelete}, readable, false},
 		"undelete of an unwritten path":    {[]Command{undelete}, Value{}, true},
 		"undelete after destroy":           {[]Command{put, destroy, undelete}, destroyed, true},
@@ -45,7 +47,7 @@ func TestDeletionTransitions(t *testing.T) {
 		"put after soft delete":            {[]Command{put, soft, put, expiry}, Value{Version: 2}, false},
 		"replace after soft delete":        {[]Command{put, soft, {Kind: CommandPut, RequiredState: StateReadable}}, retained, true},
 		"early expiry":                     {[]Command{put, soft, makeExpiry(1, 100, 99)}, retained, false},
-		"expiry after undelete":            {[]Command{put, soft, undelete, expiry}, readable, false},
+		"expiry after undelete":            {[]Command{put, soft, undelete, expiry}, undeleted, false},
 		"expiry of an earlier soft delete": {[]Command{put, soft, makeExpiry(1, 90, 500)}, retained, false},
 		"expiry of another version":        {[]Command{put, soft, makeExpiry(2, 100, 500)}, retained, false},
 	} {
