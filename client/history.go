@@ -18,7 +18,7 @@ type VersionInfo struct {
 	PutAt time.Time
 	// WriterTime is the writer's clock at the put. It differs from CreatedAt if an import has kept that.
 	WriterTime time.Time
-	// TimeError bounds the error of PutAt and DeletedAt if the two sites of a failover disagreed on one of them.
+	// TimeError bounds the error of the nodes' times of the version if the two sites of a failover disagreed on one of them.
 	// It is otherwise 0.
 	TimeError time.Duration
 	// ReplacedAt is the time of the next put, by the clocks of the nodes. It is zero for the latest. It is
@@ -27,6 +27,9 @@ type VersionInfo struct {
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
 	DeletedAt time.Time
 	Deletion  DeletionKind
+	// These describe the deletions that an undelete has ended, and are zero if no undelete is recorded. The version was
+	// deleted from LastDeletedAt until UndeletedAt, and at unknown times from FirstDeletedAt until LastDeletedAt.
+	FirstDeletedAt, LastDeletedAt, UndeletedAt time.Time
 	// ExpiresAt is the time from which the shares are erased, or zero if they are kept or already erased.
 	ExpiresAt time.Time
 	// IsLost is true if the put lost its items before it was acknowledged. A read of the version then refuses.
@@ -112,6 +115,10 @@ func newVersionInfo(value *register.Value) VersionInfo {
 		PutAt: convertOptionalTimestamp(value.PutAt), WriterTime: convertTimestamp(value.GetWriterTime()),
 		TimeError: time.Duration(value.TimeError) * time.Microsecond, IsLost: value.IsLost,
 		IsSuperseded: isSuperseded(value.GetPayloadWriteID()),
+	}
+	if ended := value.EndedDeletions; ended.FirstAt != 0 {
+		info.FirstDeletedAt, info.LastDeletedAt = convertTimestamp(ended.FirstAt), convertTimestamp(ended.LastAt)
+		info.UndeletedAt = convertTimestamp(ended.EndedAt)
 	}
 	if !value.IsReadable() {
 		info.DeletedAt, info.Deletion = convertTimestamp(value.DeletedAt), DeletionKind(value.Deletion)

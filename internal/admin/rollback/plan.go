@@ -102,7 +102,7 @@ func mayHideEarlierRun(path string, history *client.History, targetTime time.Tim
 		case last.IsDeleted:
 			return !version.IsReadable() && !version.DeletedAt.After(targetTime)
 		default:
-			// No time of an undelete is recorded.
+			// An undelete of a client can have replaced the time of that of the rollback.
 			return version.IsRollbackCopy(path, last.TargetTime) && isPutBy(&version, targetTime)
 		}
 	}
@@ -170,7 +170,28 @@ func findSource(path string, history *client.History, targetTime time.Time) (*cl
 	case !source.IsReadable() && !source.DeletedAt.After(targetTime):
 		return nil, nil
 	}
+	if wasDeleted, err := checkEndedDeletions(source, targetTime); wasDeleted || err != nil {
+		return nil, err
+	}
 	return source, nil
+}
+
+// checkEndedDeletions reports whether a deletion that an undelete has ended covered targetTime. It returns an error
+// if that is unknown.
+func checkEndedDeletions(version *client.VersionInfo, targetTime time.Time) (wasDeleted bool, _ error) {
+	isWithin := func(start, end time.Time, margin time.Duration) bool {
+		return !targetTime.Before(start.Add(-margin)) && targetTime.Before(end.Add(margin))
+	}
+	switch {
+	case version.FirstDeletedAt.IsZero() || !isWithin(version.FirstDeletedAt, version.UndeletedAt, version.TimeError):
+		return false, nil
+	case isWithin(version.LastDeletedAt, version.UndeletedAt, -version.TimeError):
+		return true, nil
+	}
+	return false, fmt.Errorf("%w: version %d was deleted at unrecorded times between %s and %s; "+
+		"choose a time outside that interval, or restore a version by its number",
+		ErrNotRestorable, version.Version, version.FirstDeletedAt.Add(-version.TimeError).Format(time.RFC3339Nano),
+		version.UndeletedAt.Add(version.TimeError).Format(time.RFC3339Nano))
 }
 
 // checkTimeErrors returns an error if a put or a deletion that has selected the version at index, or none if that

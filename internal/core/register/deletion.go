@@ -23,6 +23,10 @@ const (
 	deletionCount
 )
 
+// EndedDeletions holds the voters' times of the soft deletions of a version that an undelete has ended. It is zero
+// if there is none. The version was deleted from LastAt until EndedAt, and at unknown times from FirstAt until LastAt.
+type EndedDeletions struct{ FirstAt, LastAt, EndedAt Timestamp }
+
 // HasSecret reports whether the items of v must be kept. It includes a soft-deleted value, and no lost one.
 func (v *Value) HasSecret() bool { return !v.IsErased() && !v.IsLost }
 
@@ -66,7 +70,12 @@ func (s *State) applyUndelete(command *Command) {
 	s.updateVersions(func(v *Value) {
 		isSelected := slices.Contains(command.Versions, v.Version) || len(command.Versions) == 0 && v == &s.Value
 		if isSelected && v.IsSoftDeleted() {
+			v.EndedDeletions = EndedDeletions{
+				FirstAt: cmp.Or(v.EndedDeletions.FirstAt, v.DeletedAt), LastAt: v.DeletedAt,
+				EndedAt: cmp.Or(command.voterTime, command.IssuedAt),
+			}
 			v.DeletedAt, v.Deletion, v.RetainedUntil = 0, DeletionErased, 0
+			v.TimeError = max(v.TimeError, command.timeError)
 		}
 	})
 }

@@ -54,7 +54,7 @@ type Value struct {
 	PutAt Timestamp
 	// SplitAt is the writer's clock at the put if an import has supplied CreatedAt, and otherwise 0.
 	SplitAt Timestamp
-	// TimeError bounds the error of PutAt and DeletedAt if the two sites of a failover disagreed on one of them.
+	// TimeError bounds the error of the voters' times of v if the two sites of a failover disagreed on one of them.
 	// It is otherwise 0.
 	TimeError Timestamp
 	// DeletedAt is nonzero if the version is deleted. Deletion is then the kind.
@@ -62,7 +62,9 @@ type Value struct {
 	Deletion  Deletion
 	// RetainedUntil is the time from which a [CommandExpire] ends a soft deletion.
 	RetainedUntil Timestamp
-	Locations     Locations
+	// EndedDeletions lets a rollback tell when the version was readable.
+	EndedDeletions EndedDeletions
+	Locations      Locations
 	// IsLost is true if the put lost its items before its commit. A read of the version refuses.
 	IsLost bool
 	// RefreshedAt is nonzero if WriteID names a refresh of the write OriginalWriteID.

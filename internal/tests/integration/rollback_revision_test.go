@@ -168,3 +168,44 @@ func TestRollbackKnowsThePathsThatWereAbsent(t *testing.T) {
 		require.ErrorIs(t, failures["app/backdated"], rollback.ErrNotRestorable)
 	})
 }
+
+func TestRollbackRevivesNoSecretThatWasDeletedAtItsTarget(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		c.setMaxVersions(3)
+		ctx := t.Context()
+		deletePath := func(path string) { require.NoError(t, c.client.Delete(ctx, path)) }
+		undeletePath := func(path string) { require.NoError(t, c.client.Undelete(ctx, path)) }
+		deletedPaths := []string{"app/deleted-again", "app/overwritten", "app/undeleted-twice"}
+		for _, path := range append(deletedPaths, "app/undeleted-before") {
+			c.putValues(path, "withdrawn")
+			deletePath(path)
+		}
+		undeletePath("app/undeleted-before")
+		c.putValues("app/undeleted-after", "good")
+		options, failures := newRollbackOptions()
+		deletePath("app/undeleted-after")
+		for _, path := range append(deletedPaths, "app/undeleted-after") {
+			undeletePath(path)
+		}
+		deletePath("app/undeleted-twice")
+		undeletePath("app/undeleted-twice")
+		for _, path := range []string{"app/deleted-again", "app/undeleted-twice", "app/undeleted-before", "app/undeleted-after"} {
+			deletePath(path)
+		}
+		c.putValues("app/overwritten", "current")
+
+		counts, err := c.runRollback(c.client, options)
+		require.ErrorIs(t, err, rollback.ErrNotRestorable)
+		require.Equal(t, map[bulk.Outcome]int{rollback.OutcomeRestored: 2, rollback.OutcomeKept: 1, rollback.OutcomeUnchanged: 1}, counts)
+		require.ErrorContains(t, failures["app/undeleted-twice"], "deleted at unrecorded times")
+		for path, expected := range map[string]string{
+			"app/overwritten": "current", "app/undeleted-before": "withdrawn", "app/undeleted-after": "good",
+		} {
+			secret, err := c.client.Get(ctx, path)
+			require.NoError(t, err)
+			require.Equal(t, expected, string(secret.Value), path)
+		}
+		_, err = c.client.Get(ctx, "app/deleted-again")
+		require.ErrorIs(t, err, client.ErrNotFound)
+	})
+}
