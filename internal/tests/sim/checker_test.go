@@ -57,6 +57,8 @@ type pathRecord struct {
 	lostWrite *lostWrite
 	// pinnedVersions holds the versions that a chosen state has pinned. They can exceed the version limit.
 	pinnedVersions []uint64
+	// hasTimeError is true once the clocks of a failover have disagreed on the time of a version.
+	hasTimeError bool
 }
 
 // recipient is one incarnation of a node.

@@ -97,7 +97,14 @@ func (c *client) readVersion(path *pathRecord, operation *history.Operation, tim
 // checkRetention inspects the retained versions of the chosen state that follows path.chosen.
 func (c *checker) checkRetention(path *pathRecord, state *register.State) {
 	w, limit := c.world, uint64(c.world.policy.MaxVersions)
-	if len(state.Retained) > int(limit)+c.countPinnedVersions(path, state) {
+	maxCount := int(limit) + c.countPinnedVersions(path, state)
+	for version := range state.AllVersions() {
+		path.hasTimeError = path.hasTimeError || version.TimeError != 0
+	}
+	if path.hasTimeError && limit > 1 {
+		maxCount++ // A version that may have been stable is kept beside one that was.
+	}
+	if len(state.Retained) > maxCount {
 		c.reportViolation(errDivergentState, "%s retains %d versions under a limit of %d", path.name, len(state.Retained), limit)
 	}
 	for _, version := range state.Retained {
