@@ -26,6 +26,8 @@ const (
 	maxListAge = 20 * time.Second
 	// hedgeDelay is the time after which a pull on demand also asks the next group.
 	hedgeDelay = 250 * time.Millisecond
+	// maxNodeSourceCount bounds the groups that a node asks.
+	maxNodeSourceCount = 4
 )
 
 // ErrStaleOrders reports that a [Follower] cannot tell which keys are revoked.
@@ -194,17 +196,37 @@ func (f *Follower) pullFromAnyGroup(ctx context.Context) error {
 	return nil
 }
 
-// rankGroups returns the groups outside excluded by descending number of connections, and else in random order.
+// rankGroups returns the groups outside excluded by descending number of connections, and else in the
+// order of [listSourceGroups].
 func (f *Follower) rankGroups(excluded []placement.GroupID) (groups []placement.GroupID) {
 	clusterMap, connectedCounts := f.clusterMap.Get(), map[placement.GroupID]int{}
 	for _, node := range f.pool.Load().ListConnectedNodes() {
 		connectedCounts[node.Group]++
 	}
-	for _, index := range rand.Perm(len(clusterMap.Groups)) {
-		if group := placement.GroupID(index); !clusterMap.IsRemoved(group) && !slices.Contains(excluded, group) {
+	groups = slices.DeleteFunc(listSourceGroups(clusterMap, f.credentials.GetPeer()), func(group placement.GroupID) bool {
+		return slices.Contains(excluded, group)
+	})
+	slices.SortStableFunc(groups, func(a, b placement.GroupID) int { return cmp.Compare(connectedCounts[b], connectedCounts[a]) })
+	return groups
+}
+
+// listSourceGroups returns the groups that self may ask. A node has its own and a few at even distances in the map:
+// a pool keeps every link, so at a start of the cluster each node would otherwise connect to all others. Any other
+// process has all groups, in random order.
+func listSourceGroups(clusterMap *placement.Map, self identity.Peer) (groups []placement.GroupID) {
+	for index := range clusterMap.Groups {
+		if group := placement.GroupID(index); !clusterMap.IsRemoved(group) {
 			groups = append(groups, group)
 		}
 	}
-	slices.SortStableFunc(groups, func(a, b placement.GroupID) int { return cmp.Compare(connectedCounts[b], connectedCounts[a]) })
-	return groups
+	ownIndex := slices.Index(groups, self.Node.Group)
+	if self.Role != identity.RoleNode || ownIndex < 0 {
+		rand.Shuffle(len(groups), func(a, b int) { groups[a], groups[b] = groups[b], groups[a] })
+		return groups
+	}
+	sources := make([]placement.GroupID, min(len(groups), maxNodeSourceCount))
+	for index := range sources {
+		sources[index] = groups[(ownIndex+index*len(groups)/len(sources))%len(groups)]
+	}
+	return sources
 }

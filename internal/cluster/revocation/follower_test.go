@@ -52,3 +52,10 @@ func TestFollowerPassesSilentGroups(t *testing.T) {
 	require.Eventually(t, func() bool { return follower.AwaitOrders(t.Context()) == nil }, time.Minute, time.Millisecond)
 	require.True(t, follower.IsRevoked(identity.RoleCollector, subject[:]))
 }
+
+func TestNodeAsksOnlyFourGroups(t *testing.T) {
+	clusterMap := &placement.Map{Groups: make([]placement.Group, 60)}
+	node := identity.Peer{Role: identity.RoleNode, Node: placement.NodeID{Group: 50}}
+	require.Equal(t, []placement.GroupID{50, 5, 20, 35}, listSourceGroups(clusterMap, node))
+	require.Len(t, listSourceGroups(clusterMap, identity.Peer{Role: identity.RoleClient}), len(clusterMap.Groups))
+}
