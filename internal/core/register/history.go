@@ -21,7 +21,7 @@ type RetainedVersion struct {
 	ReplacedAt Timestamp
 	// ExpiresAt is the time from which a [CommandExpire] removes the version.
 	ExpiresAt Timestamp
-	// IsStable is true if the version was the latest for over minStableTime.
+	// IsStable is true if the version was the latest for over minStableTime, or may have been by the error of its times.
 	IsStable bool
 }
 
@@ -199,7 +199,7 @@ func (s *State) updateWrite(writeID sharing.WriteID, update func(*Value)) {
 func (s *State) GetLastPutTime() Timestamp { return cmp.Or(s.PutAt, s.LatestSince) }
 
 // applyPut adds the next version. Unless the limit is 1, it keeps the versions within the limit, and the
-// newest stable one that has items.
+// result of [findStableVersions].
 func (s *State) applyPut(command *Command) {
 	previous, now := s.Value, cmp.Or(command.voterTime, command.IssuedAt)
 	previous.PutAt, s.LatestSince = s.GetLastPutTime(), 0
@@ -219,17 +219,18 @@ func (s *State) applyPut(command *Command) {
 	candidates := make([]RetainedVersion, 0, len(s.Retained)+1)
 	if previous.Version != 0 && previous.Deletion != DeletionPurged {
 		expiresAt := command.getRetentionStart() + cmp.Or(command.Policy.Retention, DefaultRetention)
-		candidates = append(candidates, previous.newRetainedVersion(now, expiresAt))
+		candidates = append(candidates, previous.newRetainedVersion(now+command.timeError, expiresAt))
 		candidates[0].ReplacedAt = s.getEarliestPutTime()
 	}
 	candidates = append(candidates, s.Retained...)
 	limit := uint64(s.Settings.GetVersionLimit(command.Policy))
-	stableIndex := slices.IndexFunc(candidates, func(v RetainedVersion) bool { return limit > 1 && v.IsStable && v.HasSecret() })
+	stableIndex, uncertainIndex := findStableVersions(candidates, limit)
 	kept := candidates[:0]
 	for index, candidate := range candidates {
 		switch {
 		// The length matters only for a state with repeated versions, which no honest client proposes.
-		case (s.Version-candidate.Version < limit || index == stableIndex) && len(kept) < MaxVersionCount:
+		case (s.Version-candidate.Version < limit || index == stableIndex || index == uncertainIndex) &&
+			len(kept) < MaxVersionCount:
 			kept = append(kept, candidate)
 		// A put of the same ballot is acknowledged only together with this one, so it is no fallback.
 		case command.firstBatchVersion == 0 || candidate.Version < command.firstBatchVersion:
@@ -239,11 +240,32 @@ func (s *State) applyPut(command *Command) {
 	s.setRetained(kept)
 }
 
-// newRetainedVersion returns v, the latest version, as one that a put has replaced at replacedAt.
+// findStableVersions returns the indexes of the versions with items that outlast limit, or -1: the newest one that
+// was certainly stable, and the oldest later one that may have been.
+//
+// Invariant: clocks that disagree let no version displace one that was certainly stable. In a series of puts, the
+// oldest uncertain version is the one that the series has replaced.
+func findStableVersions(versions []RetainedVersion, limit uint64) (stableIndex, uncertainIndex int) {
+	uncertainIndex = -1
+	for index := 0; index < len(versions) && limit > 1; index++ {
+		switch version := &versions[index]; {
+		case !version.IsStable || !version.HasSecret():
+		case version.ReplacedAt <= version.PutAt+version.TimeError+minStableTime:
+			uncertainIndex = index
+		case limit == MaxVersionCount: // The state has room for only one.
+			return index, -1
+		default:
+			return index, uncertainIndex
+		}
+	}
+	return -1, uncertainIndex
+}
+
+// newRetainedVersion returns v, the latest version, as one that a put has replaced by replacedAt.
 func (v *Value) newRetainedVersion(replacedAt, expiresAt Timestamp) RetainedVersion {
 	// A version without PutAt precedes the upgrade, and counts as stable.
 	version := RetainedVersion{
-		Value: *v, ReplacedAt: replacedAt, ExpiresAt: expiresAt, IsStable: replacedAt > v.PutAt+minStableTime,
+		Value: *v, ReplacedAt: replacedAt, ExpiresAt: expiresAt, IsStable: replacedAt > v.getEarliestPutTime()+minStableTime,
 	}
 	version.CheckedVersion, version.CustomMetadata, version.Revision, version.Rollback = 0, "", Revision{}, Rollback{}
 	return version

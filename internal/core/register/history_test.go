@@ -112,6 +112,27 @@ func TestStabilityFollowsTheClocksOfTheVoters(t *testing.T) {
 	require.Equal(t, 202*testSecond+DefaultRetention, state.Retained[0].ExpiresAt)
 }
 
+func TestClocksOfAFailoverLetNoRetryLoopEvictTheStableVersion(t *testing.T) {
+	const timeError = 90 * testSecond
+	for _, offset := range []int64{int64(timeError), -int64(timeError)} {
+		// The failover precedes the loop's first put, or its second.
+		for _, firstPairVersion := range []uint64{3, 4} {
+			var state State
+			for version := uint64(1); version <= 12; version++ {
+				command := makePut(version, Timestamp(version))
+				command.Policy.MaxVersions = 2
+				command.voterTime = Timestamp(1000+65*min(version, 3)+version) * testSecond
+				if version >= firstPairVersion {
+					command.voterTime, command.timeError = Timestamp(int64(command.voterTime)+offset*int64(version%2)), timeError
+				}
+				state.Apply(&command)
+			}
+			require.NotNil(t, state.FindVersion(2), "offset %d from version %d", offset, firstPairVersion)
+			require.LessOrEqual(t, len(state.Retained), 3)
+		}
+	}
+}
+
 func TestDeletionsSelectVersions(t *testing.T) {
 	f := newHistoryFixture(t, 5, 4)
 	f.applyDelete(DeletionSoft, 1, 2, 99)
