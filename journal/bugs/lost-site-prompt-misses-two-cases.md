@@ -24,4 +24,4 @@
 
 **Cost.** If two groups of a key range are lost before its target has inherited, their removal needs `--accept-data-loss`, although it usually loses nothing.
 
-**Test.** `status.TestClaimsAndPromptsMatchTheQuorumsOfTheRegister`, which now counts such a target as lacking the write, and `integration.TestRegionOutageBeforeAnInheritanceStopsReads`. Neither runs the loss of the target's disks.
+**Test.** `status.TestClaimsAndPromptsMatchTheQuorumsOfTheRegister`, which now counts such a target as lacking the write, and `integration.TestRestartedProcessesAreNoSubstitutes`. Neither runs the loss of the target's disks.

@@ -106,6 +106,9 @@ func (m *Map) SetDefaultMaxVersions(count uint8) {
 
 // getFormatVersion returns the lowest format version that can represent m.
 func (m *Map) getFormatVersion() int {
+	if len(m.Substitutes) > 0 {
+		return substitutesFormatVersion
+	}
 	if m.DefaultMaxVersions != 0 {
 		return maxVersionsFormatVersion
 	}

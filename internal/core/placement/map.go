@@ -8,13 +8,15 @@ import (
 )
 
 // Versions of the serialized [Map]. Version 2 adds [Map.Distance] and [Map.ProposedRoundTrips],
-// version 3 [Group.CertificateName], version 4 [Map.SurvivalGoal], and version 5 [Map.DefaultMaxVersions].
+// version 3 [Group.CertificateName], version 4 [Map.SurvivalGoal], version 5 [Map.DefaultMaxVersions], and
+// version 6 [Map.Substitutes].
 const (
 	MapFormatVersion             = 1
 	distanceFormatVersion        = 2
 	certificateNameFormatVersion = 3
 	survivalGoalFormatVersion    = 4
 	maxVersionsFormatVersion     = 5
+	substitutesFormatVersion     = 6
 )
 
 // RangeCount is the number of key ranges.
@@ -73,6 +75,8 @@ type Map struct {
 	JoinVersions [][StripeCount]uint64 `json:"join_versions,omitempty"`
 	// Moves is ordered by key range, and has at most one element for each.
 	Moves []Move `json:"moves,omitempty"`
+	// Substitutes has an element for each source and target of the Moves from groups that were not removed.
+	Substitutes []Substitutes `json:"substitutes,omitempty"`
 	// Distance is nil in a map with the uniform placement.
 	Distance *DistancePlan `json:"distance,omitempty"`
 	// ProposedRoundTrips is set in a map file whose inventory has round trips that the cluster lacks.
@@ -146,7 +150,7 @@ func (m *Map) Validate() error {
 	if p := m.Published; p != nil && (uint(p.SiteCount) > uint(len(m.Sites)) || uint(p.GroupCount) > uint(len(m.Groups))) {
 		return fmt.Errorf("cluster map has published %d sites and %d groups, expected at most %d and %d", p.SiteCount, p.GroupCount, len(m.Sites), len(m.Groups))
 	}
-	return m.validateMoves()
+	return errors.Join(m.validateMoves(), m.validateSubstitutes())
 }
 
 func (m *Map) validateRanges(ranges [][StripeCount]GroupID) error {

@@ -21,6 +21,8 @@ type evidence struct {
 	terms suspension.Evidence
 	// floors holds the lowest [ReadReply.GetReadFloor] of each voter.
 	floors [placement.StripeCount][placement.GroupSize]Ballot
+	// move is nil unless the key range can have substitutes.
+	move *moveEvidence
 	// candidates holds the reported proposals, highest ballot first.
 	candidates []*candidate
 	// hasStrictQuorumTimedOut is true once every node has been asked, and strictQuorumTimeout has passed since.
@@ -44,6 +46,8 @@ type candidate struct {
 	votes *tally
 	// committers holds the voters that report the proposal as chosen, and acceptors those that report it as unfinished.
 	committers, acceptors placement.VoterSet
+	// sourceCommitters holds the substitutes in the source of a move that report the proposal as chosen.
+	sourceCommitters placement.MemberSet
 	// writeBacks holds each distinct whole proposal that a node sent with ballot and value.
 	writeBacks []*AcceptRequest
 	// writtenBackCount is the length of the prefix of writeBacks that has been sent.
@@ -90,6 +94,7 @@ func (e *evidence) hasReplicatedFrom(ballot Ballot) bool {
 }
 
 func (e *evidence) addReply(node placement.NodeID, request *ReadRequest, reply *ReadReply) {
+	e.addSubstituteReply(node, reply)
 	stripe, isPrimary := e.layout.FindStripe(node.Group)
 	if !isPrimary {
 		return
@@ -172,10 +177,17 @@ func (e *evidence) isReturnable(c *candidate) bool {
 // miss a pair, so its voters must not be armed.
 func (e *evidence) hasReadQuorum(c *candidate) bool {
 	voters := e.getVotersAtOrBelow(c.ballot)
+	if e.terms.PermitsRead(e.layout.Primaries, voters) {
+		return true
+	}
+	isStrict, hasSharePositions := e.hasSubstitutedQuorum(voters, c.ballot)
 	isHigher := func(other *candidate) bool { return other.isReplicated && other.ballot.IsAbove(c.ballot) }
-	return e.terms.PermitsRead(e.layout.Primaries, voters) || e.hasStrictQuorumTimedOut &&
-		e.layout.IsReadQuorum(e.terms.SelectUnarmedVoters(e.layout.Primaries, voters)) &&
+	return isStrict || e.hasStrictQuorumTimedOut && (hasSharePositions || e.isUnarmedReadQuorum(e.layout, voters)) &&
 		!slices.ContainsFunc(e.candidates, isHigher)
+}
+
+func (e *evidence) isUnarmedReadQuorum(layout *placement.Layout, voters placement.VoterSet) bool {
+	return layout.IsReadQuorum(e.terms.SelectUnarmedVoters(layout.Primaries, voters))
 }
 
 func (e *evidence) getVotersAtOrBelow(limit Ballot) placement.VoterSet {

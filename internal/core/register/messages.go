@@ -48,12 +48,19 @@ type Role struct {
 	IsJoining bool
 	// IsAbstaining is true in the reply to a read if the node's record [Record.IsAbstaining].
 	IsAbstaining bool
+	// IsSubstitute is true in the reply to a read if the node is no voter, but among the [placement.Substitutes].
+	IsSubstitute bool
 	Suspension   suspension.Report
 }
 
 // IsVoterOf reports whether a reply from a primary group of layout counts toward a quorum.
 func (r Role) IsVoterOf(layout *placement.Layout) bool {
 	return r.RangeVersion == layout.RangeVersion && !r.IsJoining && !r.IsAbstaining
+}
+
+// IsSubstituteOf reports whether a reply counts toward a read in place of the target of the move of layout.
+func (r Role) IsSubstituteOf(layout *placement.Layout) bool {
+	return r.IsSubstitute && !r.IsAbstaining && r.RangeVersion == layout.RangeVersion
 }
 
 // CanVoteIn reports whether a vote from a primary group of layout counts toward a write or promise quorum.
@@ -66,7 +73,7 @@ func (r *Role) Code(c *codec.Codec) {
 	codec.Uint(c, &r.MapVersion)
 	codec.Uint(c, &r.RangeVersion)
 	isArmed := r.Suspension.IsArmed()
-	if c.Flags(&r.IsJoining, &r.IsAbstaining, &isArmed); isArmed {
+	if c.Flags(&r.IsJoining, &r.IsAbstaining, &isArmed, &r.IsSubstitute); isArmed {
 		r.Suspension.Code(c)
 		c.Require(r.Suspension.IsArmed())
 	}

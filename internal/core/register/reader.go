@@ -57,9 +57,11 @@ type Reader struct {
 	isHedgeRefused                  bool
 	hasAskedWriteQuorum             bool
 	quickPollCount, escalationCount int
-	resolution                      *submission
-	result                          ReaderResult
-	isDone, expectsContendedKey     bool
+	// substituteRoundCount exceeds escalationCount once the substitutes have been asked since the last escalation.
+	substituteRoundCount        int
+	resolution                  *submission
+	result                      ReaderResult
+	isDone, expectsContendedKey bool
 }
 
 // ReaderResult is the result of a finished [Reader].
@@ -93,6 +95,7 @@ func NewReader(environment ReadEnvironment, clusterMap *placement.Map, path stri
 	r := &Reader{environment: environment, path: path, expectsContendedKey: isContended}
 	r.layout = clusterMap.GetLayout(clusterMap.HashPath(path))
 	r.evidence.clusterMap, r.evidence.layout, r.sources.path = clusterMap, &r.layout, path
+	r.evidence.move = newMoveEvidence(clusterMap, &r.layout)
 	r.sources.initializeSources(environment, clusterMap, &r.layout)
 	r.shares, r.senders = make(
 		[]Share,
@@ -261,6 +264,7 @@ func (r *Reader) advanceRead(hasFailed bool) {
 	}
 	if target == nil {
 		r.askThirdSite()
+		r.askSubstitutes()
 	}
 	if target == nil && !r.sources.awaitsVote() && !r.awaitsConfirmation() && len(r.recheck.steps) == 0 {
 		if !r.hasAskedWriteQuorum {
@@ -397,6 +401,9 @@ func (r *Reader) escalateRead(now time.Duration) {
 		} else if target != nil && r.layout.IsWriteQuorum(r.evidence.answered) {
 			r.requestBallot() // An unproven write may have lost its items.
 		}
+	}
+	if target == nil {
+		r.askSubstitutes()
 	}
 	r.resetTimer()
 }

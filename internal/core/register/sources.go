@@ -223,20 +223,23 @@ func (s *shareSources) listGroups(target *Value) (groups [placement.StripeCount]
 		}
 		if holder := target.Locations[stripe].GetHolder(); holder != groups[stripe].group &&
 			s.clusterMap.HasGroup(holder) {
-			if groups[stripe] = s.findGroup(holder); groups[stripe] == nil {
-				groups[stripe] = &sourceGroup{
-					stripe:    stripe,
-					group:     holder,
-					positions: placement.GetPositions(s.layout.Key, holder),
-				}
-				s.measureGroup(groups[stripe])
-				s.handoffs = append(s.handoffs, groups[stripe])
-			}
+			groups[stripe] = s.addGroup(holder, stripe)
 		}
 		groups[stripe].heldStripe = stripe
 	}
 	slices.SortFunc(groups[:], s.compareGroups)
 	return groups
+}
+
+// addGroup returns the state of group, which it creates for stripe unless the read has one.
+func (s *shareSources) addGroup(group placement.GroupID, stripe int) *sourceGroup {
+	source := s.findGroup(group)
+	if source == nil {
+		source = &sourceGroup{stripe: stripe, group: group, positions: placement.GetPositions(s.layout.Key, group)}
+		s.measureGroup(source)
+		s.handoffs = append(s.handoffs, source)
+	}
+	return source
 }
 
 func (s *shareSources) findGroup(group placement.GroupID) *sourceGroup {

@@ -117,8 +117,7 @@ func (r *Reader) handleConfirmation(node placement.NodeID, reply codec.Message) 
 	}
 	call.answerCount++
 	// The report of a voter belongs to its vote.
-	stripe, isPrimary := r.layout.FindStripe(node.Group)
-	if !isPrimary || !r.evidence.answered[stripe].Contains(node.Member) {
+	if !r.evidence.hasReport(node) {
 		r.evidence.terms.SetReport(r.sources.clusterMap, node, *report)
 	}
 }

@@ -14,6 +14,8 @@ type Member struct {
 	State *State
 	// InheritedVersion is the map version up to which the node has the votes of the key ranges that its group joined.
 	InheritedVersion uint64
+	// Life identifies the node's process.
+	Life uint64
 }
 
 // Census applies the rules of a read to one poll of all nodes. A site that is cut off does not know of its own
@@ -87,32 +89,59 @@ func (c *Census) GetVoters(index placement.RangeIndex) (voters placement.VoterSe
 	return voters
 }
 
-// PermitsRead reports whether the voters of a key range are a strict read quorum with the evidence that it needs.
+// SelectSubstitutes returns the caught-up members of group that are [placement.Substitutes] of a key range.
+func (c *Census) SelectSubstitutes(index placement.RangeIndex, group placement.GroupID) placement.MemberSet {
+	members := c.GetCaughtUp(group)
+	for member := range members.All() {
+		node := placement.NodeID{Group: group, Member: member}
+		if !c.clusterMap.IsSubstitute(index, node, c.groups[group].members[member].Life) {
+			members = members.Remove(member)
+		}
+	}
+	return members
+}
+
+// PermitsRead reports whether the voters of a key range, or else those and the substitutes of its move, are a strict
+// read quorum with the evidence that it needs.
 func (c *Census) PermitsRead(index placement.RangeIndex) bool {
-	return c.findHolders(index, c.clusterMap.Ranges[index], c.GetVoters(index)).CountFewest() > 0
+	primaries, voters := c.clusterMap.Ranges[index], c.GetVoters(index)
+	if c.findHolders(index, primaries, voters, 0).CountFewest() > 0 {
+		return true
+	}
+	move, isMoving := c.clusterMap.FindMove(index)
+	return isMoving && c.terms.PermitsSubstitutedRead(primaries, voters, Substitution{
+		Stripe: int(move.Stripe), Sources: c.SelectSubstitutes(index, move.From),
+		Targets: c.SelectSubstitutes(index, primaries[move.Stripe]),
+	})
 }
 
 // FindHolders returns those of primaries, an element of [placement.Map.ListVotingGroups], that have each write that
 // they recorded, whichever disks are restored or lost elsewhere.
 func (c *Census) FindHolders(index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID) Holders {
 	var current placement.VoterSet
+	var substituted placement.StripeSet
 	move, isMoving := c.clusterMap.FindMove(index)
 	for stripe, group := range primaries {
 		joinVersion := c.clusterMap.GetJoinVersion(index, stripe)
-		// A target that has not inherited is no holder. It may have voted before it lost its disks, and then have
-		// recovered under a map without the key range.
-		if isMoving && int(move.Stripe) == stripe && group == move.From {
+		isMovingStripe := isMoving && int(move.Stripe) == stripe
+		if isMovingStripe && group == move.From {
 			joinVersion = move.FromJoinVersion
 		}
-		if members := c.selectHeirs(group, joinVersion); members.Count() >= CurrentMemberCount {
+		members := c.selectHeirs(group, joinVersion)
+		// Of a target that has not inherited, only the substitutes are known to have lost no vote.
+		if isMovingStripe && group != move.From && members.Count() < CurrentMemberCount {
+			members, substituted = members|c.SelectSubstitutes(index, group), 1<<stripe
+		}
+		if members.Count() >= CurrentMemberCount {
 			current[stripe] = members
 		}
 	}
-	return c.findHolders(index, primaries, current)
+	return c.findHolders(index, primaries, current, substituted)
 }
 
 func (c *Census) findHolders(
 	index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet,
+	substituted placement.StripeSet,
 ) Holders {
 	// Only two groups alone depend on the pair of the key range. No confirmation does, so these reports can remain.
 	if c.IsArmed() && selectAnswered(voters).Count() == placement.AcceptGroupCount {
@@ -126,5 +155,5 @@ func (c *Census) findHolders(
 			}
 		}
 	}
-	return c.terms.findHolders(primaries, voters)
+	return c.terms.findHolders(primaries, voters, substituted)
 }

@@ -137,7 +137,7 @@ func (e *Evidence) PermitsRead(primaries [placement.StripeCount]placement.GroupI
 	if !e.IsArmed() {
 		return voters.IsStrictReadQuorum()
 	}
-	return e.findHolders(primaries, voters).CountFewest() > 0
+	return e.findHolders(primaries, voters, 0).CountFewest() > 0
 }
 
 // selectAnswered returns the stripes that have the members of a strict read quorum.
@@ -151,8 +151,10 @@ func selectAnswered(voters placement.VoterSet) (answered placement.StripeSet) {
 }
 
 // findHolders returns the groups with 4 of voters. It examines the reports only as far as they decide whether
-// [Holders.CountFewest] is 0.
-func (e *Evidence) findHolders(primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet) Holders {
+// [Holders.CountFewest] is 0. The groups of substituted may lack the writes of a pair, whatever they report.
+func (e *Evidence) findHolders(
+	primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet, substituted placement.StripeSet,
+) Holders {
 	answered := selectAnswered(voters)
 	if answered.Count() != placement.AcceptGroupCount {
 		return Holders{Groups: answered, MaybeSuspended: answered} // Three groups intersect each pair.
@@ -165,6 +167,7 @@ func (e *Evidence) findHolders(primaries [placement.StripeCount]placement.GroupI
 		switch reports := e.findGroup(primaries[stripe]); {
 		case reports == nil || reports.hasQuorum(members, func(report *Report) bool { return !report.IsArmed() }):
 			unarmed |= 1 << stripe
+		case substituted.Contains(stripe):
 		case e.hasCurrentQuorum(reports, members):
 			return Holders{Groups: answered, MaybeSuspended: answered &^ (1 << stripe)}
 		case reports.hasQuorum(members, func(report *Report) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
@@ -156,7 +157,8 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, cluster
 			shared[group] = append(shared[group], index)
 		}
 	}
-	donors := make([]groupEvidence, len(shared))
+	// A donor whose suspension closes during the pulls may have been merged before it had the writes of a pair.
+	state, donors := s.Suspensions.GetState(), make([]groupEvidence, len(shared))
 	s.RunAll(len(shared), func(index int) {
 		if group := placement.GroupID(index); len(shared[group]) > 0 && !clusterMap.IsRemoved(group) {
 			donors[group] = s.pullVoters(ctx, clusterMap, partner{group: group, ranges: shared[group]})
@@ -171,11 +173,58 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, cluster
 		for stripe, group := range previous {
 			voters[stripe] = donors[group].merged
 		}
+		if s.isInheritedFromPair(clusterMap, state, index, donors) {
+			continue
+		}
 		if !placement.IsDonorQuorum(voters, clusterMap.SelectRemovedStripes(previous)) {
 			return fmt.Errorf("too few members of the previous primary groups %v of key range %d answer", previous, index)
 		}
+		if partner, isMissing := findMissingPartner(clusterMap, state, index, voters); isMissing {
+			return fmt.Errorf("too few members of group %d answer, which may alone have a write of key range %d", partner, index)
+		}
 	}
 	return nil
+}
+
+// isInheritedFromPair reports whether the source of a move and the partner of this group suffice as its donors, while
+// the two other groups of the key range are suspended.
+//
+// The donors intersect each write quorum of the previous groups. They have the new map in the active term, so the
+// suspended groups answer no read until a merge has given them that map. Only a substitute may rely on them: the
+// suspended groups can alone have what this group has accepted and lost.
+func (s *Service) isInheritedFromPair(
+	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, donors []groupEvidence,
+) bool {
+	pair := state.ApplyToMap(clusterMap).GetPair(index)
+	move, _ := clusterMap.FindMove(index)
+	if pair.Term == 0 || pair.Suspended.Contains(int(move.Stripe)) || !clusterMap.IsSubstitute(index, s.Self, s.Life) {
+		return false
+	}
+	isInTerm := func(status DonorStatus) bool { return status.Suspension.State == *state }
+	for stripe, group := range clusterMap.GetPreviousPrimaries(index) {
+		if !pair.Suspended.Contains(stripe) &&
+			(state.IsSuspended(clusterMap, group) || donors[group].countDonors(isInTerm) < placement.MinActiveMemberCount) {
+			return false
+		}
+	}
+	return true
+}
+
+// findMissingPartner returns a group with which the target of a move may have been a pair, unless donors include it.
+// The target may have inherited before, have written with that group alone, and have lost its disks and the map.
+func findMissingPartner(
+	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, donors placement.VoterSet,
+) (partner placement.GroupID, isMissing bool) {
+	move, _ := clusterMap.FindMove(index)
+	suspended := state.GetSuspendedStripes(clusterMap, clusterMap.Ranges[index])
+	for stripe, group := range clusterMap.Ranges[index] {
+		others := suspended &^ (1<<stripe | 1<<move.Stripe)
+		if stripe != int(move.Stripe) && others.Count() == placement.SuspendedStripeCount &&
+			!clusterMap.IsRemoved(group) && donors[stripe].Count() < placement.MinActiveMemberCount {
+			return group, true
+		}
+	}
+	return 0, false
 }
 
 // pullVoters merges every member of source that votes on its ranges, and returns them.

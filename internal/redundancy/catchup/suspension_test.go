@@ -171,3 +171,18 @@ func TestGapLacksDisksIfOneRollbackHidesASuspension(t *testing.T) {
 		require.Equal(t, expected, gap.LacksDisks, groups)
 	}
 }
+
+// The target may have been a pair with group 3, and have lost its disks and the map since.
+func TestInheritanceNeedsThePartnerOfTheTarget(t *testing.T) {
+	initial, state := newSuspensionFixture(t)
+	clusterMap, all := initial.CreateSuccessor(), placement.AllMembers
+	clusterMap.StartMove(0, 2, 4)
+	isMissing := func(donors placement.VoterSet) bool {
+		_, isMissing := findMissingPartner(clusterMap, state, 0, donors)
+		return isMissing
+	}
+	require.True(t, isMissing(placement.VoterSet{all, all, all, 0}))
+	require.False(t, isMissing(placement.VoterSet{0, all, all, all}))
+	clusterMap.Groups[3].State = placement.GroupRemoved
+	require.False(t, isMissing(placement.VoterSet{all, all, all, 0}))
+}

@@ -69,7 +69,7 @@ func (r *runner) pollMembers(ctx context.Context, next *placement.Map) (func(pla
 		var status suspension.Status
 		if r.callNode(probeContext, node, new(suspension.Request), &status) == nil && status.IsReady {
 			members[node.Group][node.Member] = &suspension.Member{
-				State: &status.State, InheritedVersion: status.InheritedVersion,
+				State: &status.State, InheritedVersion: status.InheritedVersion, Life: status.Life,
 			}
 		}
 	})

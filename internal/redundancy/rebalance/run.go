@@ -268,16 +268,26 @@ func listAllRanges() (ranges []placement.RangeIndex) {
 func (r *runner) startMoves(ctx context.Context, unfinished []placement.Move, batch []placement.PlannedMove) error {
 	next := r.current.CreateSuccessor()
 	next.Moves = slices.Clone(unfinished)
-	var groups []placement.GroupID
+	var groups, substituting []placement.GroupID
 	for _, move := range batch {
 		next.StartMove(move.Range, move.Stripe, move.To)
 		groups = append(groups, next.Ranges[move.Range][:]...)
+		if !next.IsRemoved(move.From) {
+			substituting = append(substituting, move.From, move.To)
+		}
 	}
 	groups = slices.DeleteFunc(groups, next.IsRemoved)
 	err := r.waitForGroups(ctx, PhaseWaiting, groups, "serves", func(placement.GroupID, *ScanReply) bool { return true })
 	if err != nil {
 		return err
 	}
+	replies, _ := r.describeGroups(ctx, substituting) // A source need not serve.
+	next.SetSubstitutes(func(node placement.NodeID) (process placement.ServingProcess) {
+		if reply := replies[node]; reply != nil {
+			process.Life, process.InheritedVersion = reply.Life, reply.InheritedVersion
+		}
+		return process
+	})
 	return r.Publish(ctx, next)
 }
 

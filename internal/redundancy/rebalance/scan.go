@@ -67,6 +67,8 @@ func (t *Transit) Code(c *codec.Codec) {
 // ScanReply is one page of a scan.
 type ScanReply struct {
 	MapVersion, InheritedVersion uint64
+	// Life identifies the node's process.
+	Life uint64
 	// MergedBucketCount grows while the node inherits records. The caller of [HandleScan] sets it.
 	MergedBucketCount uint32
 	// ItemCount counts all items of the node.
@@ -86,6 +88,7 @@ type ScanReply struct {
 func (m *ScanReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.InheritedVersion)
+	codec.Uint(c, &m.Life)
 	codec.Index(c, &m.MergedBucketCount, replica.BucketCount+1)
 	codec.Uint(c, &m.ItemCount)
 	codec.Uint(c, &m.EarlierItemCount)
@@ -115,7 +118,7 @@ func HandleScan(records *replica.Replica, itemCount int, request *ScanRequest) (
 		return nil, errOutOfSpace
 	}
 	s := scanner{records: records, clusterMap: records.Map.Get(), request: request}
-	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), ItemCount: uint64(itemCount)}
+	s.reply = ScanReply{MapVersion: s.clusterMap.Version, InheritedVersion: records.GetInheritedVersion(), Life: records.Life, ItemCount: uint64(itemCount)}
 	if s.reply.IsDiskFull = disk.IsDiskFull; request.Span.IsEmpty() {
 		s.reply.EarlierItemCount = uint64(records.CountEarlierItems(s.clusterMap.Version))
 	}

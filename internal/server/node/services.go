@@ -52,7 +52,7 @@ func (n *node) openReplica() error {
 
 func (n *node) createServices(settings *config.Node) {
 	startedAt := n.runtime.GetTime()
-	n.replica.Pieces = n.epochs
+	n.replica.Pieces, n.replica.Life = n.epochs, uint64(n.epochs.GetLifeID())
 	n.broker = delegation.NewBroker(delegation.Ticket(n.epochs.GetLifeID()), func() time.Duration { return n.runtime.GetTimeSince(startedAt) })
 	n.catchUp = catchup.New(catchup.Options{
 		Map: n.clusterMap, Self: n.self.Node, Replica: n.replica, Life: uint64(n.epochs.GetLifeID()), GetView: n.getCatchUpView,

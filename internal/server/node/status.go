@@ -32,7 +32,7 @@ func (n *node) getStatus() *status.Node {
 	report.OperatorRebuildItemCount, report.AutomaticRebuildItemCount = n.rebuild.GetStoredCounts()
 	installed := n.clusterMap.Get()
 	report.MapVersion, report.MapFingerprint = installed.Version, installed.GetFingerprint()
-	report.InheritedVersion = n.replica.GetInheritedVersion()
+	report.InheritedVersion, report.Life = n.replica.GetInheritedVersion(), n.replica.Life
 	report.LogBacklogBytes = uint64(n.shippedLog.GetBacklogBytes())
 	logError := n.messageLog.CheckHealth()
 	report.IsDiskFull = disk.IsDiskFull || diskio.IsSpaceError(logError)

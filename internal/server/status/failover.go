@@ -99,7 +99,7 @@ func (r *Report) GetMember(id placement.NodeID) *suspension.Member {
 	if node == nil || !node.IsCaughtUp {
 		return nil
 	}
-	return &suspension.Member{State: &node.Suspension.State, InheritedVersion: node.InheritedVersion}
+	return &suspension.Member{State: &node.Suspension.State, InheritedVersion: node.InheritedVersion, Life: node.Life}
 }
 
 // evaluatePair returns the availability of the write quorum of a key range with two suspended groups.

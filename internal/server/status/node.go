@@ -115,8 +115,9 @@ type Node struct {
 	MapVersion uint64 `json:"-"`
 	// MapFingerprint distinguishes the maps of that version.
 	MapFingerprint uint64 `json:"-"`
-	// InheritedVersion is that of [suspension.Member].
+	// InheritedVersion and Life are those of [suspension.Member].
 	InheritedVersion uint64 `json:"-"`
+	Life             uint64 `json:"-"`
 	// RecoveryGap is what blocks the node's recovery of its group.
 	RecoveryGap catchup.EvidenceGap `json:"recovery_gap,omitzero"`
 	// Epoch, Members and KeyFingerprint are zero between epochs.
@@ -181,7 +182,8 @@ func (n *Node) Code(c *codec.Codec) {
 	codec.List(c, &n.Handoffs, (*Handoff).Code)
 	for _, field := range append(n.listFields(), &n.RecordCount, &n.ItemCount, &n.LiveBytes, &n.DiskBytes, &n.SyncCount,
 		&n.SyncMicroseconds, &n.WorkerCount, &n.MapVersion, &n.MapFingerprint, &n.LostStripeCount,
-		&n.MaxRetiredHolderCount, &n.OverexposedWaitSeconds, &n.InheritedVersion, &n.ReadablePathCount, &n.VoterRangeCount) {
+		&n.MaxRetiredHolderCount, &n.OverexposedWaitSeconds, &n.InheritedVersion, &n.ReadablePathCount, &n.VoterRangeCount,
+		&n.Life) {
 		codec.Uint(c, field)
 	}
 }

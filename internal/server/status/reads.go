@@ -110,6 +110,11 @@ func (r *Report) computeQuorumTolerance(census *suspension.Census, maxSiteCount 
 			addGroup(primaries[stripe], members)
 		}
 	}
+	for _, move := range r.clusterMap.Moves {
+		for _, group := range []placement.GroupID{move.From, r.clusterMap.Ranges[move.Range][move.Stripe]} {
+			addGroup(group, census.SelectSubstitutes(move.Range, group))
+		}
+	}
 	sites := slices.Sorted(maps.Keys(lossCounts))
 	if !r.toleratesSites(census, sites, 0) {
 		return Tolerance{}

@@ -64,6 +64,8 @@ type Options struct {
 	Self    placement.NodeID
 	Storage Storage
 	Pieces  PieceCipher
+	// Life identifies this process among the [placement.Substitutes], and differs at every start.
+	Life uint64
 	// GetEpoch returns the installed epoch, or zero between epochs.
 	GetEpoch func() (epoch placement.Epoch, isActive bool)
 	// GetSuspension, if set, returns the node's suspension state.

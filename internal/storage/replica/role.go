@@ -28,8 +28,9 @@ func (r *Replica) getRole(clusterMap *placement.Map, index placement.RangeIndex)
 
 // getReadRole returns the role in which the node reports record, that of key, to a reader.
 func (r *Replica) getReadRole(clusterMap *placement.Map, key placement.KeyID, record *register.Record) register.Role {
-	role, _ := r.getRole(clusterMap, key.GetRange())
+	role, isVoter := r.getRole(clusterMap, key.GetRange())
 	role.IsAbstaining = record.IsAbstaining()
+	role.IsSubstitute = !isVoter && clusterMap.IsSubstitute(key.GetRange(), r.Self, r.Life)
 	return role
 }
 

@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
-	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/embedded"
@@ -85,46 +81,6 @@ func TestLostRegionWithPendingHandoffsIsRebuilt(t *testing.T) {
 		c.waitForState(suspension.PhaseClosed)
 		c.killNodes(listSitesNodes(2, 3)...)
 		c.verifyRebuild(operator.runUntil(rebalance.Change{Lost: rebalance.Selection{Sites: []string{"site2", "site3"}}}, nil))
-		c.verifySecrets(c.client, secrets)
-	})
-}
-
-// moveOtherStripe starts a move in each key range of secrets, of a stripe outside the sites 4 and 5, to a site without one.
-func moveOtherStripe(next *placement.Map, secrets secretSet) {
-	for path := range secrets {
-		index := next.HashPath(path).GetRange()
-		if _, isMoving := next.FindMove(index); isMoving {
-			continue
-		}
-		target := placement.GroupID(0)
-		for slices.Contains(next.Ranges[index][:], target) {
-			target++
-		}
-		next.StartMove(index, slices.IndexFunc(next.Ranges[index][:], func(group placement.GroupID) bool { return group < 4 }), target)
-	}
-}
-
-func TestRegionOutageBeforeAnInheritanceStopsReads(t *testing.T) {
-	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
-		secrets, operator := c.selectPairSecrets(c.createSecrets("moving", 12, smallSecretSize), 4, 5), c.newMapOperator()
-		c.killNodes(listSitesNodes(4, 5)...)
-		operator.publishChange(func(next *placement.Map) { moveOtherStripe(next, secrets) })
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		defer cancel()
-		_, err := c.client.Get(ctx, secrets.listPaths()[0])
-		knownbugtest.ExpectSymptom(t, "region-outage-during-move-stops-reads", errors.Is(err, client.ErrUnavailable),
-			"the read returned %v", err)
-		report := c.getReport()
-		report.Summarize(time.Now())
-		require.Less(t, *report.ReadableFraction, 1.0)
-
-		// The target may have voted, and have lost its disks since.
-		err = operator.runSession(func(session *rebalance.Session) error {
-			_, err := session.Run(t.Context(), rebalance.Options{Change: lostRegion, BytesPerSecond: 1, BatchRangeCount: 1, StallTimeout: 1})
-			return err
-		})
-		require.ErrorIs(t, err, mapsync.ErrRollbackRisk)
-		c.verifyRebuild(operator.runUntil(rebalance.Change{Lost: lostRegion.Lost, AcceptsDataLoss: true}, nil))
 		c.verifySecrets(c.client, secrets)
 	})
 }

@@ -220,12 +220,12 @@ func (c *checker) checkChosenState(path *pathRecord, ballot register.Ballot, sta
 func (c *checker) checkQuorums(path *pathRecord) {
 	for _, clusterMap := range c.world.maps {
 		if layout := clusterMap.GetLayout(path.key); layout.RangeVersion == clusterMap.Version {
-			c.checkLayoutQuorums(path, &layout)
+			c.checkLayoutQuorums(clusterMap, path, &layout)
 		}
 	}
 }
 
-func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout) {
+func (c *checker) checkLayoutQuorums(clusterMap *placement.Map, path *pathRecord, layout *placement.Layout) {
 	probe := &register.ReadRequest{Key: path.key, WriteID: sharing.WriteID{1}}
 	var belowFloor, belowLatest, belowVersion placement.VoterSet
 	for stripe, group := range layout.Primaries {
@@ -256,6 +256,10 @@ func (c *checker) checkLayoutQuorums(path *pathRecord, layout *placement.Layout)
 	if permitsRead(belowFloor) || permitsRead(belowLatest) || permitsRead(belowVersion) {
 		c.reportViolation(errStaleQuorum, "%s in groups %v: lower floors %010b, lower proposals %010b, lower versions %010b",
 			path.name, layout.Primaries, belowFloor, belowLatest, belowVersion)
+	}
+	if stale := c.world.findStaleSubstitution(clusterMap, path, layout); terms.PermitsSubstitutedRead(layout.Primaries, belowVersion, stale) {
+		c.reportViolation(errStaleQuorum, "%s in groups %v: lower versions %010b, and substitutes %+v",
+			path.name, layout.Primaries, belowVersion, stale)
 	}
 }
 

@@ -81,6 +81,7 @@ func (w *world) startOperator() {
 		}
 		finished := w.clusterMap.CreateSuccessor()
 		finished.Moves = nil
+		finished.SetSubstitutes(w.getServingProcess)
 		o.publishMap(finished)
 		o.exchangeMap(context.Background(), w.listSurvivingMachines()[0].id)
 		if hasLateRefresh {
@@ -125,7 +126,17 @@ func (o *operator) drawMoves() *placement.Map {
 			next.StartMove(path.key.GetRange(), w.random.IntN(placement.StripeCount), next.ListHandoffGroups(path.key)[0])
 		}
 	}
+	next.SetSubstitutes(w.getServingProcess)
 	return next
+}
+
+// getServingProcess returns what node would answer to the operator under the latest map.
+func (w *world) getServingProcess(node placement.NodeID) placement.ServingProcess {
+	n := w.getMachine(node).life
+	if n == nil || !n.replica.IsReady() || n.liveMap.Get() != w.clusterMap {
+		return placement.ServingProcess{}
+	}
+	return placement.ServingProcess{Life: n.replica.Life, InheritedVersion: n.replica.GetInheritedVersion()}
 }
 
 // publishMap sends next to some nodes. The others get it from their peers.
@@ -135,6 +146,7 @@ func (o *operator) publishMap(next *placement.Map) {
 	w.counters[counterMaps]++
 	w.maps, w.clusterMap, o.dealer.Map = append(w.maps, next), next, next
 	o.liveMap.Install(next)
+	w.interruptInheritance(next)
 	for group := range placement.GroupID(len(next.Groups)) {
 		memberCount := drawElement(w, []int{0, 0, 1, 5, placement.GroupSize, placement.GroupSize})
 		for _, m := range w.listMachines(group, w.drawMembers(memberCount)) {

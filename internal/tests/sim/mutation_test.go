@@ -60,6 +60,9 @@ var mutations = []struct {
 	{"map change: count votes of another range version", []replacement{
 		{"core/register/messages.go", "r.RangeVersion == layout.RangeVersion && !r.IsJoining", "!r.IsJoining"},
 	}, errStaleQuorum},
+	{"substitute: count the target alone", []replacement{
+		{"core/suspension/substitutes.go", "substitution.Sources.Count() >= placement.AcceptMemberCount &&", ""},
+	}, errStaleQuorum},
 	{"map change: ignore the sites of a write", []replacement{{"core/register/move.go", "case location.OtherSites.Contains(site), other", "case other"}}, errSecondStripe},
 	{"lost group: count it as a donor", []replacement{
 		{"redundancy/catchup/inherit.go", "voters[stripe] = donors[group].merged", "if voters[stripe] = donors[group].merged; clusterMap.IsRemoved(group) { voters[stripe] = placement.AllMembers }"},
@@ -223,7 +226,7 @@ func planSearch(name string, expected error) (arguments []string, failurePattern
 	scenario, _, _ := strings.Cut(name, ":")
 	firstSeed := map[string]int{
 		"rollback": firstRollbackSeed, "map change": firstMoveSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed,
-		"region": firstRegionSeed, "lost notice": firstHistoryLiarSeed + firstLostNoticeSeed,
+		"region": firstRegionSeed, "substitute": firstSubstituteSeed, "lost notice": firstHistoryLiarSeed + firstLostNoticeSeed,
 		"history": firstHistorySeed, "lost write": firstLostWriteSeed, "lost commit": firstLostCommitSeed,
 	}[scenario]
 	seeds := fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount)

@@ -216,6 +216,8 @@ func (n *node) handleRequest(x *exchange) {
 		w.replaySubmission(n, decodeRequest[register.SubmitRequest](x))
 	case protocol.TypeAccept:
 		w.recordProposal(decodeRequest[register.AcceptRequest](x))
+	case protocol.TypeRead:
+		n.countSubstituteRequest(decodeRequest[register.ReadRequest](x))
 	case protocol.TypeRecoverGroup:
 		w.counters[counterGroupRecoveries]++
 	case protocol.TypeQueryCommits:

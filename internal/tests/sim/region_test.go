@@ -64,11 +64,12 @@ func (o *runOptions) hasScenarioFrom(firstSeed uint64) bool {
 }
 
 func (o *runOptions) hasRegionGoal() bool {
-	return o.hasScenarioFrom(firstRegionSeed) || o.hasScenarioFrom(firstRegionMoveSeed)
+	return o.hasScenarioFrom(firstRegionSeed) ||
+		o.hasScenarioFrom(firstRegionMoveSeed) && (!o.hasOutagesDuringInheritance() || o.seed%2 == 0)
 }
 
 func (o *runOptions) hasRegions() bool {
-	return o.hasRegionGoal() || o.hasScenarioFrom(firstSiteGoalSeed)
+	return o.hasRegionGoal() || o.hasScenarioFrom(firstSiteGoalSeed) || o.hasOutagesDuringInheritance()
 }
 
 func (o *runOptions) getRegionFixture() clusterFixture {
@@ -113,6 +114,9 @@ func (w *world) scheduleRegionFaults() {
 	if w.hasPairedMoves() {
 		w.runUntil(3*time.Second, func() bool { return w.counters[counterInheritances] >= placement.GroupSize })
 	}
+	if w.hasOutagesDuringInheritance() {
+		return
+	}
 	for startAt := w.drawDuration(500 * time.Millisecond); w.now+startAt < w.faultPeriod; {
 		duration := min(time.Second+w.drawDuration(5*time.Second), w.faultPeriod+time.Second-w.now-startAt)
 		w.scheduleEvent(startAt, func() { w.failTwoSites(duration) })
@@ -135,15 +139,7 @@ func (w *world) failTwoSites(duration time.Duration) {
 		w.restartMachines(w.listMachines(groups[0], placement.AllMembers), duration)
 		w.restartMachines(w.listMachines(groups[1], placement.AllMembers), duration+w.drawDuration(time.Second))
 	} else {
-		var side hostSet
-		for host, site := range w.sites {
-			// The first worker stays outside, and the second may be inside.
-			if (site == int(groups[0]) || site == int(groups[1])) && host != firstWorkerHost {
-				side |= 1 << host
-			}
-		}
-		w.addLinkFaults(duration, &linkFault{senders: side, receivers: ^side},
-			&linkFault{senders: ^side, receivers: side})
+		w.isolateSites(groups[0], groups[1], duration)
 	}
 	if w.drawEvent(0.3) {
 		w.scheduleEvent(duration/2+w.drawDuration(duration), func() {
@@ -155,6 +151,17 @@ func (w *world) failTwoSites(duration time.Duration) {
 			}
 		})
 	}
+}
+
+func (w *world) isolateSites(first, second placement.GroupID, duration time.Duration) {
+	var side hostSet
+	for host, site := range w.sites {
+		// The first worker stays outside, and the second may be inside.
+		if (site == int(first) || site == int(second)) && host != firstWorkerHost {
+			side |= 1 << host
+		}
+	}
+	w.addLinkFaults(duration, &linkFault{senders: side, receivers: ^side}, &linkFault{senders: ^side, receivers: side})
 }
 
 // countPairCommit records the coverage of a chosen proposal of path.

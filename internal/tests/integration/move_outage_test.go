@@ -1,0 +1,111 @@
+package integration
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/mapsync"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
+	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
+)
+
+// moveOtherStripe starts a move in each key range of secrets, of a stripe outside the sites 4 and 5, to a site without one.
+func moveOtherStripe(next *placement.Map, secrets secretSet) {
+	for path := range secrets {
+		index := next.HashPath(path).GetRange()
+		if _, isMoving := next.FindMove(index); isMoving {
+			continue
+		}
+		target := placement.GroupID(0)
+		for slices.Contains(next.Ranges[index][:], target) {
+			target++
+		}
+		next.StartMove(index, slices.IndexFunc(next.Ranges[index][:], func(group placement.GroupID) bool { return group < 4 }), target)
+	}
+}
+
+// startMovesWithoutRegion kills the sites 4 and 5, and then moves another stripe of each of secrets, so that no target
+// can inherit. The map names the substitutes for which isListed is true.
+func (c *failoverCluster) startMovesWithoutRegion(secrets secretSet, isListed func(placement.NodeID) bool) *mapOperator {
+	operator, survey := c.newMapOperator(), c.surveyNodes()
+	c.killNodes(listSitesNodes(4, 5)...)
+	operator.publishChange(func(next *placement.Map) {
+		moveOtherStripe(next, secrets)
+		next.SetSubstitutes(func(node placement.NodeID) (process placement.ServingProcess) {
+			if isListed(node) {
+				process.Life = survey[node.Group][node.Member].Life
+			}
+			return process
+		})
+	})
+	return operator
+}
+
+func (c *failoverCluster) getReadableFraction() float64 {
+	report := c.getReport()
+	report.Summarize(time.Now())
+	return *report.ReadableFraction
+}
+
+func TestRegionOutageBeforeAnInheritanceStopsNoRead(t *testing.T) {
+	for _, goal := range []placement.SurvivalGoal{placement.GoalSite, placement.GoalRegion} {
+		t.Run(string(goal), func(t *testing.T) {
+			runFailoverCluster(t, goal, func(t *testing.T, c *failoverCluster) {
+				secrets := c.selectPairSecrets(c.createSecrets("moving", 16, smallSecretSize), 4, 5)
+				deleted := secrets.listPaths()[0]
+				c.applyAction(c.client, client.ActionPurge, secretSet{deleted: nil})
+				secrets[deleted] = nil
+				operator := c.startMovesWithoutRegion(secrets, func(placement.NodeID) bool { return true })
+				c.verifySecrets(c.client, secrets)
+				c.verifySecrets(c.openSiteClient(2), secrets)
+				require.InDelta(t, 1, c.getReadableFraction(), 0)
+				if goal == placement.GoalRegion {
+					c.waitForState(suspension.PhaseActive, 4, 5)
+					secrets = secrets.generateNextVersions()
+					c.writeSecrets(c.client, secrets)
+				}
+
+				// No target has lost a vote, so the loss of the region needs no consent.
+				c.verifyRebuild(operator.runUntil(lostRegion, nil))
+				c.verifySecrets(c.client, secrets)
+				require.Empty(t, c.clusterMap.Substitutes)
+			})
+		})
+	}
+}
+
+// A process that the map does not name may belong to a target that has voted, and has lost its disks since.
+func TestRestartedProcessesAreNoSubstitutes(t *testing.T) {
+	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
+		secrets := c.selectPairSecrets(c.createSecrets("moving", 16, smallSecretSize), 4, 5)
+		operator := c.startMovesWithoutRegion(secrets, func(node placement.NodeID) bool { return node.Member < placement.AcceptMemberCount })
+		c.verifySecrets(c.client, secrets)
+		path := secrets.listPaths()[0]
+		index := c.clusterMap.HashPath(path).GetRange()
+		move, _ := c.clusterMap.FindMove(index)
+		restarted := placement.NodeID{Group: c.clusterMap.Ranges[index][move.Stripe]}
+		c.killNodes(restarted)
+		c.startNodes(restarted)
+		waitUntil(t, "the restarted node has caught up", func() error {
+			if status := c.surveyNodes()[restarted.Group][restarted.Member]; status == nil || !status.IsReady {
+				return client.ErrUnavailable
+			}
+			return nil
+		})
+		c.verifyRefusal(c.client, path)
+		require.Less(t, c.getReadableFraction(), 1.0)
+
+		err := operator.runSession(func(session *rebalance.Session) error {
+			_, err := session.Run(t.Context(), rebalance.Options{Change: lostRegion, BytesPerSecond: 1, BatchRangeCount: 1, StallTimeout: 1})
+			return err
+		})
+		require.ErrorIs(t, err, mapsync.ErrRollbackRisk)
+		c.verifyRebuild(operator.runUntil(rebalance.Change{Lost: lostRegion.Lost, AcceptsDataLoss: true}, nil))
+		c.verifySecrets(c.client, secrets)
+	})
+}
