@@ -57,6 +57,8 @@ type rangeCase struct {
 	clusterMap *placement.Map
 	// isJoining is true if the target of the map's move has not inherited the votes.
 	isJoining bool
+	// hasSubstitutes is true if the map names the processes of the source and the target.
+	hasSubstitutes bool
 }
 
 func (c *rangeCase) getState(group placement.GroupID) *suspension.State {
@@ -70,12 +72,29 @@ func (c *rangeCase) isVoter(stripe int, lost placement.SiteSet) bool {
 	return !lost.Contains(int(c.clusterMap.Ranges[0][stripe])) && (!c.isJoining || stripe != int(c.clusterMap.Moves[0].Stripe))
 }
 
-// permitsRead collects the reports as a reader does, and counts the groups of primaries that isVoter accepts.
+// permitsRead counts the groups of primaries that isVoter accepts.
 func (c *rangeCase) permitsRead(
 	primaries [placement.StripeCount]placement.GroupID, lost placement.SiteSet, isVoter func(stripe int) bool,
 ) bool {
-	var evidence suspension.Evidence
-	var voters placement.VoterSet
+	evidence, voters := c.collectReports(primaries, lost, isVoter)
+	return evidence.PermitsRead(primaries, voters)
+}
+
+// permitsSubstitutedRead counts the substitutes of the target outside lost, and those of the source if hasSource.
+func (c *rangeCase) permitsSubstitutedRead(lost placement.SiteSet, hasSource bool) bool {
+	if !c.hasSubstitutes || !hasSource {
+		return false
+	}
+	primaries, stripe := c.clusterMap.Ranges[0], int(c.clusterMap.Moves[0].Stripe)
+	evidence, voters := c.collectReports(primaries, lost, func(stripe int) bool { return c.isVoter(stripe, lost) })
+	return !lost.Contains(int(primaries[stripe])) && evidence.PermitsSubstitutedRead(primaries, voters,
+		suspension.Substitution{Stripe: stripe, Sources: placement.AllMembers, Targets: placement.AllMembers})
+}
+
+// collectReports does so as a reader does.
+func (c *rangeCase) collectReports(
+	primaries [placement.StripeCount]placement.GroupID, lost placement.SiteSet, isVoter func(stripe int) bool,
+) (evidence suspension.Evidence, voters placement.VoterSet) {
 	for node := range c.clusterMap.AllNodes() {
 		if lost.Contains(int(node.Group)) {
 			continue
@@ -88,7 +107,7 @@ func (c *rangeCase) permitsRead(
 		}
 		evidence.SetReport(c.clusterMap, node, report)
 	}
-	return evidence.PermitsRead(primaries, voters)
+	return evidence, voters
 }
 
 // canRead also needs two stripes of every key, which during a move is in either group.
@@ -100,7 +119,8 @@ func (c *rangeCase) canRead(lost placement.SiteSet) bool {
 		}
 	}
 	return stripeCount*placement.SharesPerStripe >= status.RequiredShareCount &&
-		c.permitsRead(c.clusterMap.Ranges[0], lost, func(stripe int) bool { return c.isVoter(stripe, lost) })
+		(c.permitsRead(c.clusterMap.Ranges[0], lost, func(stripe int) bool { return c.isVoter(stripe, lost) }) ||
+			c.permitsSubstitutedRead(lost, c.isJoining && !lost.Contains(int(c.clusterMap.Moves[0].From))))
 }
 
 func (c *rangeCase) hasWriteQuorum(lost placement.SiteSet) bool {
@@ -132,7 +152,7 @@ func (c *rangeCase) losesWrite(lost placement.SiteSet) bool {
 			sites = sites.Add(int(group))
 		}
 		lacking := lost
-		if c.isJoining && sites&lost != 0 {
+		if c.isJoining && !c.hasSubstitutes && sites&lost != 0 {
 			// The target may have lost its disks since it voted.
 			lacking = lacking.Add(int(c.clusterMap.Ranges[0][c.clusterMap.Moves[0].Stripe]))
 		}
@@ -149,7 +169,9 @@ func (c *rangeCase) canSurvivorsRead(lost placement.SiteSet) bool {
 	isLost := func(group placement.GroupID) bool { return lost.Contains(int(group)) }
 	for _, primaries := range c.clusterMap.ListVotingGroups(0) {
 		isHolder := func(stripe int) bool { return primaries != c.clusterMap.Ranges[0] || c.isVoter(stripe, lost) }
-		if slices.ContainsFunc(primaries[:], isLost) && !c.permitsRead(primaries, lost, isHolder) {
+		// The previous groups, which this loop also checks, stand for the source.
+		isSubstituted := c.permitsSubstitutedRead(lost, primaries == c.clusterMap.Ranges[0])
+		if slices.ContainsFunc(primaries[:], isLost) && !c.permitsRead(primaries, lost, isHolder) && !isSubstituted {
 			return false
 		}
 	}
@@ -185,6 +207,7 @@ func (c *rangeCase) verifyClaims(t *testing.T, intact *statustest.Cluster) {
 				continue
 			}
 			node := *intact.Nodes[group][0]
+			node.Life = 1
 			if node.Suspension.State = *c.getState(group); !c.isJoining {
 				node.InheritedVersion = c.clusterMap.Version
 			}
@@ -193,8 +216,8 @@ func (c *rangeCase) verifyClaims(t *testing.T, intact *statustest.Cluster) {
 			}
 		}
 		report := cluster.Summarize()
-		name := fmt.Sprintf("groups %v, moves %+v, joining %t, suspension %s, lost %v",
-			c.clusterMap.Ranges[0], c.clusterMap.Moves, c.isJoining, c.name, lostGroups)
+		name := fmt.Sprintf("groups %v, moves %+v, joining %t, substitutes %t, suspension %s, lost %v",
+			c.clusterMap.Ranges[0], c.clusterMap.Moves, c.isJoining, c.hasSubstitutes, c.name, lostGroups)
 
 		require.Equal(t, c.canRead(lost), *report.ReadableFraction > 0, name)
 		expectedCount := countTolerableSites(lost, func(sites placement.SiteSet) bool {
@@ -237,7 +260,10 @@ func TestClaimsAndPromptsMatchTheQuorumsOfTheRegister(t *testing.T) {
 					moving := intact.Map.CreateSuccessor()
 					moving.StartMove(0, stripe, target)
 					if !slices.Contains(primaries[:], target) && moving.CountRangesBeyondRegionLimit() == 0 {
-						cases = append(cases, rangeCase{clusterMap: moving}, rangeCase{clusterMap: moving, isJoining: true})
+						substituted := new(*moving)
+						substituted.SetSubstitutes(func(placement.NodeID) placement.ServingProcess { return placement.ServingProcess{Life: 1} })
+						cases = append(cases, rangeCase{clusterMap: moving}, rangeCase{clusterMap: moving, isJoining: true},
+							rangeCase{clusterMap: substituted, isJoining: true, hasSubstitutes: true})
 					}
 				}
 			}
