@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 )
 
 // Certificate is the [Credential] of [MethodCertificate].
@@ -28,22 +27,27 @@ func (c Certificate) authenticate(attempt *attempt) (*proof, error) {
 		candidates = []*Role{role}
 	}
 	var accepted *proof
+	refusal := newDenial("no role accepts the authority, validity period, key usage and names of the certificate")
 	for _, role := range candidates {
-		subject := c.findSubject(role, attempt.now)
-		if subject != "" && accepted != nil {
+		switch subject, err := c.findSubject(attempt, role); {
+		case errors.Is(err, errStatusUnavailable):
+			return nil, err
+		case err != nil:
+			refusal = err
+		case subject != "" && accepted != nil:
 			return nil, newDenial(`several roles accept the certificate; select one with the field "name"`)
-		} else if subject != "" {
+		case subject != "":
 			accepted = &proof{role: role, subject: subject}
 		}
 	}
 	if accepted == nil {
-		return nil, newDenial("no role accepts the authority, validity period, key usage and names of the certificate")
+		return nil, refusal
 	}
 	return accepted, nil
 }
 
-// findSubject returns the name under which role accepts the chain, or "".
-func (c Certificate) findSubject(role *Role, now time.Time) string {
+// findSubject returns the name under which role accepts the chain, or "". Its errors are those of a revocation check.
+func (c Certificate) findSubject(attempt *attempt, role *Role) (subject string, err error) {
 	leaf := c.Chain[0]
 	alternativeName := findAlternativeName(role.Subjects, leaf)
 	commonName := leaf.Subject.CommonName
@@ -51,25 +55,30 @@ func (c Certificate) findSubject(role *Role, now time.Time) string {
 		commonName = ""
 	}
 	if role.Method != MethodCertificate || commonName == "" && alternativeName == "" {
-		return ""
+		return "", nil
 	}
 	options := x509.VerifyOptions{
-		Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool(), CurrentTime: now,
+		Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool(), CurrentTime: attempt.now,
 		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	options.Roots.AppendCertsFromPEM(role.Authorities)
 	for _, intermediate := range c.Chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	chains, err := leaf.Verify(options)
-	switch {
-	case err != nil:
-		return ""
-	case commonName != "" && (slices.ContainsFunc(chains, isUnconstrained) || slices.Contains(role.Subjects, "*")):
-		return commonName
-	default:
-		return alternativeName
+	chains, _ := leaf.Verify(options) // It returns no chain with an error.
+	for _, chain := range chains {
+		name := alternativeName
+		if commonName != "" && (isUnconstrained(chain) || slices.Contains(role.Subjects, "*")) {
+			name = commonName
+		}
+		if name == "" {
+			continue
+		}
+		if err = attempt.statuses.checkChain(attempt, role, chain); err == nil {
+			return name, nil
+		}
 	}
+	return "", err
 }
 
 // ConvertAuthorities returns the value of [Role.Authorities] for a PEM file. It refuses a file with other blocks,

@@ -56,7 +56,8 @@ func TestCertificateLoginStaysWithinNameConstraints(t *testing.T) {
 			Authorities: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Raw}),
 		}
 		leaf := issueCertificate(t, testCase.issuer, testCase.template)
-		subject := Certificate{Chain: []*x509.Certificate{leaf.Certificate, team.Certificate}}.findSubject(role, time.Now())
+		subject, err := Certificate{Chain: []*x509.Certificate{leaf.Certificate, team.Certificate}}.findSubject(&attempt{now: time.Now()}, role)
+		require.NoError(t, err)
 		require.Equal(t, testCase.expectedAccepted, subject != "", "pattern %q, subject %q", testCase.pattern, subject)
 	}
 }

@@ -3,15 +3,8 @@ package login
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"io"
-	"math/big"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,32 +21,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/gateway/token/tokentest"
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
-
-func TestRevokedCertificateLogsIn(t *testing.T) {
-	var revocationList atomic.Pointer[[]byte]
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = writer.Write(*revocationList.Load()) // A failure shows as a refused login.
-	}))
-	t.Cleanup(server.Close)
-	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
-		root := issueCertificate(t, nil, x509.Certificate{
-			IsCA: true, Subject: pkix.Name{CommonName: "root"}, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
-		})
-		f.setRole(Role{
-			Name: "web", Method: MethodCertificate, Subjects: []string{"*.web.example"},
-			Authorities: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Raw}),
-		})
-		leaf := issueCertificate(t, root, x509.Certificate{DNSNames: []string{"a.web.example"}, CRLDistributionPoints: []string{server.URL}})
-		encoded, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
-			Number: big.NewInt(1), ThisUpdate: time.Now(), NextUpdate: time.Now().Add(time.Hour),
-			RevokedCertificateEntries: []x509.RevocationListEntry{{SerialNumber: leaf.SerialNumber, RevocationTime: time.Now()}},
-		}, root.Certificate, root.key)
-		require.NoError(t, err)
-		revocationList.Store(&encoded)
-		_, err = f.startGateway(0).LogIn(t.Context(), Certificate{Chain: []*x509.Certificate{leaf.Certificate}})
-		knownbugtest.ExpectSymptom(t, "certificate-login-ignores-revocation", err == nil, "the login returned the error %v", err)
-	})
-}
 
 // The network delivers the renewal only after the token has expired.
 func TestIndeterminateRenewalRevivesAnExpiredToken(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -106,23 +105,8 @@ func (s *keySource) refreshKeys(ctx context.Context) error {
 	return err
 }
 
-// fetchKeys follows no redirect, which could lead away from TLS or from the host that the operator has named.
 func (s *keySource) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url, http.NoBody)
-	if err != nil {
-		return nil, err
-	}
-	response, err := s.getTransport().RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("status is %d, expected 200", response.StatusCode)
-	}
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxKeySetSize))
+	content, err := fetchDocument(ctx, s.getTransport(), s.url, nil, maxKeySetSize)
 	if err != nil {
 		return nil, err
 	}
@@ -140,5 +124,5 @@ func (s *keySource) getTransport() http.RoundTripper {
 		settings.RootCAs = x509.NewCertPool()
 		settings.RootCAs.AppendCertsFromPEM([]byte(s.authorities))
 	}
-	return &http.Transport{TLSClientConfig: settings, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	return newFetchTransport(settings)
 }

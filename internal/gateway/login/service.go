@@ -39,12 +39,13 @@ type Service struct {
 	index      entryIndex
 	writer     entryWriter
 	remoteKeys remoteKeys
+	statuses   statusCache
 }
 
 // NewService must precede [token.Verifier.Run] of tokens. Renewals and revocations wait for [Service.Run].
 func NewService(tokens *token.Verifier, logger *slog.Logger) *Service {
 	s := &Service{tokens: tokens, replica: tokens.GetReplica(), remoteKeys: remoteKeys{logger: logger}}
-	s.index.set = s.replica.Set
+	s.index.set, s.statuses.logger = s.replica.Set, logger
 	s.writer = entryWriter{replica: s.replica, index: &s.index, demand: make(chan struct{}, 1)}
 	tokens.SetReadHook(s.index.addArrivals)
 	return s
@@ -65,6 +66,7 @@ type attempt struct {
 	// startedAt is a local time, and now the time at which the credential must be valid.
 	startedAt, now time.Time
 	remoteKeys     *remoteKeys
+	statuses       *statusCache
 }
 
 // proof is the result of an authentication.
@@ -121,7 +123,10 @@ func (s *Service) LogIn(ctx context.Context, credential Credential) (Grant, erro
 
 // authenticateWithin accepts or denies credential only if both ends of now give that result.
 func (s *Service) authenticateWithin(ctx context.Context, credential Credential, now signedset.TimeRange) (*proof, error) {
-	current := attempt{ctx: ctx, set: s.replica.Set, startedAt: time.Now(), now: now.Earliest, remoteKeys: &s.remoteKeys}
+	current := attempt{
+		ctx: ctx, set: s.replica.Set, startedAt: time.Now(), now: now.Earliest,
+		remoteKeys: &s.remoteKeys, statuses: &s.statuses,
+	}
 	proved, err := credential.authenticate(&current)
 	if now.Latest.Equal(now.Earliest) {
 		return proved, err
