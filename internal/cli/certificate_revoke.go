@@ -25,10 +25,11 @@ func newCertificateRevokeCommand() *cobra.Command {
 		Long: "Revoke the key of each certificate FILE, with all its renewals. It needs an operator\n" +
 			"certificate, not the authority's key. Each node that confirms refuses the key at once and\n" +
 			"closes its connections within 1 s. The other nodes learn it from their peers.\n" +
-			"Exit code 4 means that a map server, or over 3 members of a group, did not confirm: repeat the command.",
+			"Exit code 4 means that a map server, or over 3 members of a group, did not confirm: repeat the command.\n" +
+			"With --public-key, it also means that the key may be that of a node that does not answer.",
 		Example: "  sharevault certificate revoke billing.pem",
 		RunE: func(command *cobra.Command, files []string) error {
-			subjects, err := parseRevocationSubjects(files, publicKeys)
+			subjects, certificates, err := parseRevocationSubjects(files, publicKeys)
 			if err != nil {
 				return err
 			}
@@ -37,7 +38,7 @@ func newCertificateRevokeCommand() *cobra.Command {
 				if len(publicKeys) == 0 {
 					delivery, err = operator.RevokeKeys(command.Context(), subjects...)
 				} else {
-					delivery, err = operator.RevokePublicKeys(command.Context(), loadIssuedCertificates(flags.directory), subjects...)
+					delivery, err = operator.RevokePublicKeys(command.Context(), append(certificates, loadIssuedCertificates(flags.directory)...), subjects...)
 				}
 				if delivery.NodeCount == 0 {
 					return err
@@ -45,9 +46,6 @@ func newCertificateRevokeCommand() *cobra.Command {
 				text := fmt.Sprintf("%d of %d nodes confirmed the revocation\n", delivery.NodeCount-len(delivery.UnconfirmedNodes), delivery.NodeCount)
 				if len(delivery.UnconfirmedNodes) > 0 {
 					text += "unconfirmed: " + strings.Join(delivery.UnconfirmedNodes, " ") + "\n"
-					if len(publicKeys) > 0 {
-						text += "a key of one of those nodes stays valid until that node is replaced\n"
-					}
 				}
 				return errors.Join(err, printReport(command.OutOrStdout(), flags.isJSON, delivery, text))
 			})
@@ -73,32 +71,32 @@ func loadIssuedCertificates(directory string) (certificates []*x509.Certificate)
 	return certificates
 }
 
-func parseRevocationSubjects(files, publicKeys []string) (subjects []revocation.PublicKey, err error) {
+func parseRevocationSubjects(files, publicKeys []string) (subjects []revocation.PublicKey, certificates []*x509.Certificate, err error) {
 	for _, file := range files {
 		certificate, err := identity.LoadCertificate(file)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		peer, err := identity.ParsePeer(certificate)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", file, err)
+			return nil, nil, fmt.Errorf("%s: %w", file, err)
 		}
 		if !revocation.IsRevocable(peer.Role) {
-			return nil, fmt.Errorf("%s names %v, expected another role; replace a node to end its identity", file, peer)
+			return nil, nil, fmt.Errorf("%s names %v, expected another role; replace a node to end its identity", file, peer)
 		}
-		subjects = append(subjects, revocation.GetPublicKey(certificate))
+		subjects, certificates = append(subjects, revocation.GetPublicKey(certificate)), append(certificates, certificate)
 	}
 	for _, text := range publicKeys {
 		subject, err := revocation.ParsePublicKey(text)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		subjects = append(subjects, subject)
 	}
 	if len(subjects) == 0 {
-		return nil, errors.New("expected a certificate FILE or --public-key")
+		return nil, nil, errors.New("expected a certificate FILE or --public-key")
 	}
-	return subjects, nil
+	return subjects, certificates, nil
 }
 
 func newCertificateRevocationsCommand() *cobra.Command {

@@ -1,9 +1,11 @@
-# `certificate revoke` can confirm the revocation of a silent node's key (open)
+# `certificate revoke` confirmed the revocation of a silent node's key
 
-**Found by** a model, by reading the code.
+**Found by** a model, by reading the code. Without the cluster directory, `--public-key` exited with 0 and a warning for the key of a silent node of the first incarnation, which stayed valid.
 
-**Symptom.** Without the cluster directory, it cannot recognize the key of a node of the first incarnation that does not answer. It only warns, and the key stays valid until the node is replaced.
+**Cause.** The command learns the keys of nodes from handshakes, evidence and that directory, and took a key that it did not find for another role's. See [the fix for other nodes](node-key-revocation-reports-success.md).
 
-**Cause.** The command learns the keys of nodes from handshakes, evidence and that directory. See [the fix for other nodes](node-key-revocation-reports-success.md).
+**Fix.** It exits with 0 only if it has the key's certificate, or the keys of all nodes. Otherwise it names the nodes and exits with 4. It delivers the order first: a refusal would let any dead node delay the revocation of a stolen client key.
 
-**State.** Not fixed. The expected-to-fail test is `integration.TestKeyOfASilentNodeIsRevokedWithoutEffect`.
+**Test.** `integration.TestRevocationOfAKeyThatASilentNodeMayHaveIsNotConfirmed`.
+
+**Cost.** At 30 deaths a day, `--public-key` without the directory often exits with 4 for a revocation that has taken effect.
