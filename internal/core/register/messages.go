@@ -272,6 +272,8 @@ type ReadRequest struct {
 	WriteID sharing.WriteID
 	// MayReadHistory is set by the node if the sender may have shares of replaced versions. It is not sent.
 	MayReadHistory bool
+	// MayReadDeleted is the same for soft-deleted versions.
+	MayReadDeleted bool
 	// Degraded is nil unless the node is to help compute the share of another home.
 	Degraded *DegradedOrder
 	// combination is the reader's state, in its request to a combiner. It is not sent.

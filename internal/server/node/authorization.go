@@ -155,8 +155,12 @@ func (n *node) sharesRange(peer *identity.Peer, index placement.RangeIndex) bool
 }
 
 // authorizeRead does not consult the record, so a denial does not reveal whether
-// the path exists. The zero key is a probe of the node's readiness. It sets request.MayReadHistory.
+// the path exists. The zero key is a probe of the node's readiness. It sets request.MayReadHistory and
+// request.MayReadDeleted.
 func (n *node) authorizeRead(peer *identity.Peer, request *register.ReadRequest) error {
+	// Only a request for a write can name a soft-deleted one.
+	request.MayReadDeleted = request.WriteID != sharing.WriteID{} && n.clusterMap.HashPath(request.Path) == request.Key &&
+		peer.GetPermissions(request.Path)&access.Write != 0
 	if request.MayReadHistory = peer.Rights.AllowsEverywhere(access.Read | access.History); request.MayReadHistory {
 		return nil
 	}

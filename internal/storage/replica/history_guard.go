@@ -51,3 +51,14 @@ func (r *Replica) isReplaced(state *register.State, item *register.ItemHeader) b
 	return state.HasWrite(item.WriteID) ||
 		state.ClassifyItem(item, r.Self.Group, r.Map.GetSite(r.Self.Group)) == register.ItemObsolete
 }
+
+// isDeletedForSender reports whether request names a soft-deleted write that its sender could not undelete.
+// An undecided delete or undelete leaves the write readable, because a read may choose either state.
+func isDeletedForSender(request *register.ReadRequest, record *register.Record) bool {
+	isDeleted := func(state *register.State) bool {
+		value := state.FindWrite(request.WriteID)
+		return value != nil && value.IsSoftDeleted()
+	}
+	return !request.MayReadDeleted && request.WriteID != sharing.WriteID{} &&
+		isDeleted(&record.Committed.State) && isDeleted(&record.GetLatest().State)
+}

@@ -51,6 +51,8 @@ type readState struct {
 	shares     [1]register.Share
 	// guard is the result of [Replica.getHistoryGuard].
 	guard *register.State
+	// isWithheld is the result of [isDeletedForSender].
+	isWithheld bool
 	// isCacheable is true while reply may enter the read cache, if its range still has changeCount.
 	isCacheable bool
 	changeCount uint64
@@ -67,7 +69,7 @@ func releaseReadMemory(memory *readMemory) {
 // answerRead fills memory.reply. It returns false if isCachedOnly has prevented that.
 func (r *Replica) answerRead(request *register.ReadRequest, memory *readMemory, isCachedOnly bool) (isAnswered bool) {
 	isComplete, err := r.readRecord(request, memory, isCachedOnly)
-	if err == nil && !isComplete {
+	if err == nil && !isComplete && !memory.isWithheld {
 		err = r.readItems(request, memory, isCachedOnly)
 	}
 	if reply, settled := &memory.reply, &memory.settled; err == nil && memory.isCacheable && !reply.LacksItem {
@@ -169,6 +171,7 @@ func (r *Replica) readRecord(
 		memory.isCacheable = isPlain && record.IsSettled() && record.Committed.Ballot != register.Ballot{}
 		memory.changeCount = keys.changeCount
 		memory.guard = r.getHistoryGuard(request, keys.active[request.Key], record)
+		memory.isWithheld = isDeletedForSender(request, record)
 	}
 	var voter register.Voter
 	reply, clusterMap := &memory.reply, r.Map.Get()

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -91,25 +90,6 @@ func TestReaderBelievesADeletionThatTwoLiarsOfOneGroupForge(t *testing.T) {
 		_, err := c.client.Get(t.Context(), s.path)
 		_, isDeleted := errors.AsType[*client.DeletedError](err)
 		knownbugtest.ExpectSymptom(t, "two-liars-in-a-group-delete-secrets", isDeleted, "Get returned the error %v", err)
-	})
-}
-
-func TestReaderObtainsTheSharesOfASoftDeletedSecret(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
-		secrets := c.createSecrets("app", 1, smallSecretSize)
-		path := secrets.listPaths()[0]
-		c.waitUntilSettled(secrets)
-		request := &register.ReadRequest{Key: c.clusterMap.HashPath(path), Path: path, WriteID: c.readValues(secrets)[path].WriteID}
-		c.applyAction(c.client, client.ActionDelete, secrets)
-		time.Sleep(5 * time.Second)
-		pool, shareCount := c.openPeerPool(c.createRestrictedPeer("read:app")), 0
-		for _, node := range c.listNodes() {
-			var reply register.ReadReply
-			c.callForReply(pool, node, request, &reply)
-			require.NotZero(t, reply.Committed.DeletedAt)
-			shareCount += len(reply.Shares)
-		}
-		knownbugtest.ExpectSymptom(t, "modified-reader-gets-deleted-shares", shareCount >= placement.ShareThreshold, "the nodes gave %d shares", shareCount)
 	})
 }
 
