@@ -18,6 +18,8 @@ const (
 type renewal struct {
 	tagAndNonce            [12]byte
 	expiryUnixMilliseconds uint64
+	// isIntent is true if the element only announces the renewal. See [entryWriter.writeRenewals].
+	isIntent bool
 }
 
 // renewalList is the payload of an entry of [signedset.KindRenewals]. Tokens share an entry, because a gateway
@@ -28,12 +30,20 @@ type renewalList []renewal
 func (l *renewalList) Code(c *codec.Codec) {
 	codec.List(c, (*[]renewal)(l), func(element *renewal, c *codec.Codec) {
 		c.Array(element.tagAndNonce[:])
-		codec.Index(c, &element.expiryUnixMilliseconds, 1<<48)
+		const intentFlag = 1 << 48 // Earlier releases have written no intents.
+		combined := element.expiryUnixMilliseconds
+		if element.isIntent {
+			combined |= intentFlag
+		}
+		codec.Index(c, &combined, 2*intentFlag)
+		element.expiryUnixMilliseconds, element.isIntent = combined%intentFlag, combined >= intentFlag
 	})
 }
 
 type indexContent struct {
 	expiriesByToken map[[12]byte]uint64
+	// intentsByToken holds the announced expiries that are above those of expiriesByToken.
+	intentsByToken map[[12]byte]uint64
 	// sizesByRole holds the memory that the renewals and revocations of each role occupy.
 	sizesByRole map[roleTag]int
 }
@@ -46,9 +56,17 @@ func (c *indexContent) addEntry(entry *signedset.Entry) {
 		return
 	}
 	for _, element := range renewals {
-		if element.expiryUnixMilliseconds > c.expiriesByToken[element.tagAndNonce] {
-			c.expiriesByToken[element.tagAndNonce] = element.expiryUnixMilliseconds
-			c.sizesByRole[roleTag(element.tagAndNonce[:])] += renewalSize
+		key, expiry := element.tagAndNonce, element.expiryUnixMilliseconds
+		switch {
+		case expiry <= c.expiriesByToken[key]:
+		case element.isIntent:
+			c.intentsByToken[key] = max(c.intentsByToken[key], expiry)
+		default:
+			c.expiriesByToken[key] = expiry
+			c.sizesByRole[roleTag(key[:])] += renewalSize
+			if c.intentsByToken[key] <= expiry {
+				delete(c.intentsByToken, key)
+			}
 		}
 	}
 }
@@ -71,7 +89,9 @@ func (x *entryIndex) addArrivals() {
 	defer x.updateMutex.Unlock()
 	entries, isReset := x.set.ListArrivals(&x.position)
 	if isReset {
-		rebuilt := indexContent{expiriesByToken: map[[12]byte]uint64{}, sizesByRole: map[roleTag]int{}}
+		rebuilt := indexContent{
+			expiriesByToken: map[[12]byte]uint64{}, intentsByToken: map[[12]byte]uint64{}, sizesByRole: map[roleTag]int{},
+		}
 		for _, entry := range entries {
 			rebuilt.addEntry(entry)
 		}
@@ -87,11 +107,11 @@ func (x *entryIndex) addArrivals() {
 	}
 }
 
-// getRenewedExpiry returns the Unix epoch for a token without a renewal.
-func (x *entryIndex) getRenewedExpiry(tagAndNonce [12]byte) time.Time {
+// getExpiries returns the Unix epoch for a token without a renewal, or without the intent of a further one.
+func (x *entryIndex) getExpiries(tagAndNonce [12]byte) (renewed, intended time.Time) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return time.UnixMilli(int64(x.content.expiriesByToken[tagAndNonce])).UTC()
+	return time.UnixMilli(int64(x.content.expiriesByToken[tagAndNonce])).UTC(), time.UnixMilli(int64(x.content.intentsByToken[tagAndNonce]))
 }
 
 func (x *entryIndex) getRoleSize(tag roleTag) int {

@@ -221,9 +221,9 @@ func BenchmarkStartWithRenewedTokens(b *testing.B) {
 		binary.BigEndian.PutUint64(nonces[index][4:], uint64(index))
 	}
 	for chunk := range slices.Chunk(nonces, maxBatchCount) {
-		expiries := map[[12]byte]uint64{}
+		expiries, expiry := map[[12]byte]*renewalRequest{}, time.Now().Add(time.Hour)
 		for _, nonce := range chunk {
-			expiries[nonce] = uint64(time.Now().Add(time.Hour).UnixMilli())
+			expiries[nonce] = &renewalRequest{tagAndNonce: nonce, expiryUnixMilliseconds: uint64(expiry.UnixMilli()), previousExpiry: expiry}
 		}
 		require.NoError(b, gateway.writer.writeRenewals(b.Context(), expiries))
 	}
@@ -232,7 +232,8 @@ func BenchmarkStartWithRenewedTokens(b *testing.B) {
 	for b.Loop() {
 		started := f.startGateway(1)
 		f.requireVerdict(started, text, nil)
-		require.True(b, started.index.getRenewedExpiry(nonces[0]).After(time.Now()))
+		renewedUntil, _ := started.index.getExpiries(nonces[0])
+		require.True(b, renewedUntil.After(time.Now()))
 	}
 	b.ReportMetric(float64(f.ReplySize.Load())/float64(b.N), "reply-bytes/op")
 }

@@ -46,7 +46,7 @@ type Service struct {
 func NewService(tokens *token.Verifier, logger *slog.Logger) *Service {
 	s := &Service{tokens: tokens, replica: tokens.GetReplica(), remoteKeys: remoteKeys{logger: logger}}
 	s.index.set, s.statuses.logger = s.replica.Set, logger
-	s.writer = entryWriter{replica: s.replica, index: &s.index, demand: make(chan struct{}, 1)}
+	s.writer = entryWriter{tokens: tokens, replica: s.replica, index: &s.index, demand: make(chan struct{}, 1)}
 	tokens.SetReadHook(s.index.addArrivals)
 	return s
 }
@@ -209,10 +209,11 @@ func (s *Service) RenewToken(ctx context.Context, text string, increment time.Du
 		expiresAt.Sub(signedExpiry) < min(expiresAt.Sub(now)/minGainDivisor, maxSkippedGain) {
 		return verified.record, nil
 	}
+	extension := renewalRequest{tagAndNonce: verified.session.id.tagAndNonce, previousExpiry: verified.record.ExpiresAt}
 	if expiresAt.After(verified.record.ExpiresAt) {
 		verified.record.ExpiresAt = expiresAt
 	}
-	extension := renewal{verified.session.id.tagAndNonce, uint64(verified.record.ExpiresAt.UnixMilli())}
+	extension.expiryUnixMilliseconds = uint64(verified.record.ExpiresAt.UnixMilli())
 	return verified.record, s.writer.submitChange(ctx, verified.session.id.getRoleTag(), &extension, nil)
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
@@ -16,6 +17,9 @@ import (
 
 // errRevoked is [token.ErrUnknown] for a token that no later read can make valid.
 var errRevoked = errors.New("token is revoked")
+
+// errRenewalUndecided reports an expired token whose announced renewal may still arrive.
+var errRenewalUndecided = errors.New("the renewal of the token is undecided")
 
 // issuer is the certificate of a gateway that has signed tokens.
 type issuer struct {
@@ -80,13 +84,25 @@ func (s *Service) verifySession(ctx context.Context, text string) (verdict, erro
 	arrivedAt := time.Now()
 	readAt, isFresh := s.tokens.GetReadTime(arrivedAt)
 	result, err := s.checkSession(verified, arrivedAt)
-	// A later read may bring the role or a renewal. A renewal starts before the expiry, and ends within its timeout.
+	// getGraceTime returns the time after instant for which the intent of a renewal may still become durable.
+	getGraceTime := func(instant time.Time) time.Duration {
+		if !errors.Is(err, token.ErrExpired) || !result.record.ExpiresAt.Before(result.maxExpiry) {
+			return 0
+		}
+		return result.record.ExpiresAt.Add(intentGracePeriod).Sub(s.tokens.GetTimeRange(instant).Earliest)
+	}
+	// A later read may bring the role or a renewal.
 	isSettled := func() bool {
-		return err == nil && isFresh || errors.Is(err, errRevoked) || err != nil && !readAt.Before(arrivedAt) ||
-			errors.Is(err, token.ErrExpired) &&
+		if errors.Is(err, token.ErrExpired) {
+			return getGraceTime(readAt) <= 0 && !readAt.Before(arrivedAt) ||
 				s.tokens.GetTimeRange(readAt).Earliest.After(result.record.ExpiresAt.Add(maxChangeDuration))
+		}
+		return err == nil && isFresh || errors.Is(err, errRevoked) || err != nil && !readAt.Before(arrivedAt)
 	}
 	if !isSettled() {
+		if graceTime := getGraceTime(arrivedAt); graceTime > 0 {
+			_ = timing.SleepFor(ctx, graceTime) // An early end leaves the verdict unsettled.
+		}
 		s.tokens.WaitForRefresh(ctx)
 		now := time.Now()
 		readAt, isFresh = s.tokens.GetReadTime(now)
@@ -97,9 +113,22 @@ func (s *Service) verifySession(ctx context.Context, text string) (verdict, erro
 		return result, token.ErrUnknown
 	case !isSettled():
 		return result, token.ErrUnavailable
+	case errors.Is(err, errRenewalUndecided):
+		return result, s.abortRenewal(ctx, &result)
 	default:
 		return result, err
 	}
+}
+
+// abortRenewal returns [token.ErrExpired] once a revocation keeps the undecided renewal from taking effect. It first
+// leaves the renewal the time to succeed.
+func (s *Service) abortRenewal(ctx context.Context, expired *verdict) error {
+	id := &expired.session.id
+	if s.tokens.GetTimeRange(time.Now()).Earliest.Sub(expired.record.ExpiresAt) <= maxChangeDuration ||
+		s.writer.submitChange(ctx, id.getRoleTag(), nil, new(id.getRevocation())) != nil {
+		return token.ErrUnavailable
+	}
+	return token.ErrExpired
 }
 
 // getSession returns nil unless a certificate of a trusted authority has signed text for this cluster.
@@ -195,12 +224,17 @@ func (s *Service) checkSession(verified *session, now time.Time) (result verdict
 	result.maxExpiry = getEarliest(time.UnixMilli(int64(verified.id.maxExpiryUnixMilliseconds)).UTC(),
 		getEarliest(verified.issuedAt.Add(role.MaxTTL), signer.certificate.NotAfter))
 	expiresAt := verified.expiresAt
-	if renewedUntil := s.index.getRenewedExpiry(verified.id.tagAndNonce); renewedUntil.After(expiresAt) {
+	renewedUntil, intendedUntil := s.index.getExpiries(verified.id.tagAndNonce)
+	if renewedUntil.After(expiresAt) {
 		expiresAt = renewedUntil
 	}
 	result.record = token.Record{
 		Accessor: verified.accessor, Name: role.Name, Rights: role.Rights, Limits: role.Limits, IsFromLogin: true,
 		CreatedAt: verified.issuedAt, ExpiresAt: getEarliest(expiresAt, result.maxExpiry),
 	}
-	return result, result.record.CheckExpiry(timeRange)
+	err = result.record.CheckExpiry(timeRange)
+	if errors.Is(err, token.ErrExpired) && getEarliest(intendedUntil, result.maxExpiry).After(timeRange.Earliest) {
+		err = errRenewalUndecided
+	}
+	return result, err
 }
