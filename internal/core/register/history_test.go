@@ -157,7 +157,7 @@ func TestDeletionsSelectVersions(t *testing.T) {
 	f.applyPuts(1)
 	absence := PutHistory{AbsentSince: f.now - 3*testSecond, AbsentUntil: f.now}
 	require.Equal(t, History{
-		DestroyedVersion: 5, DestroyedAt: f.now - testSecond, Puts: absence,
+		DestroyedVersion: 5, ClearedVersion: 5, DestroyedAt: f.now - testSecond, Puts: absence,
 		Predecessors: Predecessors{IsRecorded: true, FirstUnfinishedVersion: 6, FirstUnprovenVersion: 6},
 	}, f.History)
 	require.Equal(t, f.now, f.GetLastPutTime())
