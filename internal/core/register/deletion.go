@@ -61,6 +61,9 @@ func (s *State) applyDelete(command *Command) {
 	if isPurge {
 		s.History, s.CustomMetadata = History{DestroyedVersion: s.DestroyedVersion}, ""
 	}
+	if isPurge || !isSoft && len(command.Versions) == 0 {
+		s.ClearedVersion = s.Version
+	}
 	if !isSoft {
 		s.DestroyedAt = cmp.Or(command.voterTime, command.IssuedAt)
 	}

@@ -42,6 +42,9 @@ type History struct {
 	LatestSince Timestamp
 	// DestroyedVersion is the highest version that a destroy or a purge has named. It never falls.
 	DestroyedVersion uint64
+	// ClearedVersion is the latest version at the last purge or destroy of all versions under record format 9 and
+	// above, or 0. No later state has a secret of it or of a lower one.
+	ClearedVersion uint64
 	// DestroyedAt is the voters' time of the last destroy or purge under record format 9 and above, or 0.
 	DestroyedAt  Timestamp
 	Settings     Settings
@@ -53,8 +56,8 @@ type History struct {
 func (h *History) Code(c *codec.Codec) {
 	hasDestroyedVersion, hasSettings := h.DestroyedVersion != 0, h.Settings != Settings{}
 	hasDestroyTime := h.DestroyedAt != 0 // Format 8 has no third flag.
-	hasPuts := h.Puts != PutHistory{}
-	c.Flags(&hasDestroyedVersion, &hasSettings, &hasDestroyTime, &hasPuts, &h.Predecessors.IsRecorded)
+	hasPuts, hasClearedVersion := h.Puts != PutHistory{}, h.ClearedVersion != 0
+	c.Flags(&hasDestroyedVersion, &hasSettings, &hasDestroyTime, &hasPuts, &h.Predecessors.IsRecorded, &hasClearedVersion)
 	codec.List(c, &h.Retained, (*RetainedVersion).Code)
 	c.Require(len(h.Retained) <= MaxVersionCount)
 	codec.Uint(c, &h.LatestSince)
@@ -73,6 +76,9 @@ func (h *History) Code(c *codec.Codec) {
 	if h.Predecessors.IsRecorded {
 		h.Predecessors.Code(c)
 	}
+	if hasClearedVersion {
+		codec.Uint(c, &h.ClearedVersion)
+	}
 }
 
 func (h *History) isEqual(other *History) bool {
@@ -89,7 +95,8 @@ func (h *History) isLogicallyEqual(other *History) bool {
 
 func (h *History) hasEqualScalars(other *History) bool {
 	return h.LatestSince == other.LatestSince && h.DestroyedVersion == other.DestroyedVersion &&
-		h.DestroyedAt == other.DestroyedAt && h.Settings == other.Settings && h.Puts == other.Puts
+		h.DestroyedAt == other.DestroyedAt && h.Settings == other.Settings && h.Puts == other.Puts &&
+		h.ClearedVersion == other.ClearedVersion
 }
 
 // selectVersion returns version among latest and history, which may be nil. Version 0 selects latest. The
@@ -159,7 +166,7 @@ func (s *State) FindVersion(version uint64) *Value {
 
 // AllSuccessors iterates over the writes that must be verified before an obsolete item of writeID is erased.
 // That is the refresh of its version, or the latest write if s lacks the version. version is 0 if unknown.
-// Unless s names writeID, each refreshed version may then be that of the item.
+// Unless s names writeID, each refreshed version may then be that of the item. A destroyed version has no successor.
 func (s *State) AllSuccessors(writeID sharing.WriteID, version uint64) iter.Seq[*Value] {
 	return func(yield func(*Value) bool) {
 		for value := range s.AllVersions() {
@@ -169,6 +176,9 @@ func (s *State) AllSuccessors(writeID sharing.WriteID, version uint64) iter.Seq[
 				}
 				return
 			}
+		}
+		if version != 0 && (version <= s.ClearedVersion || version == s.DestroyedVersion) {
+			return
 		}
 		for value := range s.AllWrites() {
 			if (value == &s.Value || version == 0 && value.RefreshedAt != 0) && !yield(value) {
