@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wayward-custody/sharevault/internal/base/admission"
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/core/access"
@@ -252,7 +253,7 @@ func (c *Client) runSealedWriter(ctx context.Context, path string, command regis
 	defer cancel()
 	result := c.runWriter(writeContext, path, command, split)
 	if result.Status == register.StatusUnavailable && ctx.Err() == nil {
-		return result, context.Cause(writeContext)
+		return result, timing.GetCause(writeContext)
 	}
 	return result, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/listing"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -135,7 +136,7 @@ func (c *Client) callInBackground(ctx context.Context, node placement.NodeID, re
 func (c *Client) readPresence(ctx context.Context, path string) (bool, error) {
 	result := c.coordinator.ReadHistory(ctx, path)
 	if !result.IsAnswered {
-		return false, fmt.Errorf("the unfinished write of %q cannot be resolved: %w", path, context.Cause(ctx))
+		return false, fmt.Errorf("the unfinished write of %q cannot be resolved: %w", path, timing.GetCause(ctx))
 	}
 	return result.Value.IsReadable(), nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/wayward-custody/sharevault/internal/base/admission"
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
@@ -66,7 +67,7 @@ func (c *Client) runRead(
 		return result, c.newLostError(ctx, path, result)
 	}
 	err := fmt.Errorf("%w: no read quorum with 8 shares of %q answered in time (%w)",
-		ErrUnavailable, path, context.Cause(ctx))
+		ErrUnavailable, path, timing.GetCause(ctx))
 	if result.UnreadableVersion != 0 {
 		err = fmt.Errorf("%w; the version is %d", err, result.UnreadableVersion)
 		return result, &UnreadableError{Version: result.UnreadableVersion, Revision: Revision(result.Revision), Cause: err}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/register"
@@ -185,7 +186,7 @@ func (c *Client) getReference(ctx context.Context, limit time.Time) (*referenceS
 		return state, nil
 	}
 	if c.keyReference.readSemaphore.Acquire(ctx, 1) != nil {
-		return nil, newReferenceError(context.Cause(ctx))
+		return nil, newReferenceError(timing.GetCause(ctx))
 	}
 	defer c.keyReference.readSemaphore.Release(1)
 	if state := c.keyReference.current.Load(); state.isNewerThan(limit) {
@@ -247,7 +248,7 @@ func (c *Client) readEarlierTable(ctx context.Context) (*earlierTable, error) {
 	case result.UnreadableVersion != 0:
 		return &earlierTable{value: *result.UnreadableValue}, nil
 	default:
-		return nil, fmt.Errorf("too few nodes of %s answered (%w)", access.TokenTablePath, context.Cause(ctx))
+		return nil, fmt.Errorf("too few nodes of %s answered (%w)", access.TokenTablePath, timing.GetCause(ctx))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 )
 
@@ -17,7 +18,7 @@ func WithCallerCheck(parent context.Context, checkCaller func(context.Context) e
 	ctx, cancel := context.WithCancelCause(parent)
 	isWaiting := func() bool {
 		if err := checkCaller(ctx); err != nil {
-			cancel(err)
+			cancel(timing.MarkOwnCause(err))
 		}
 		isParentWaiting, hasParentCheck := parent.Value(callerCheckKey{}).(func() bool)
 		return ctx.Err() == nil && (!hasParentCheck || isParentWaiting())
@@ -28,9 +29,9 @@ func WithCallerCheck(parent context.Context, checkCaller func(context.Context) e
 // CheckCaller runs the checks of [WithCallerCheck] in ctx, for a change that no [register.Writer] makes.
 func CheckCaller(ctx context.Context) error {
 	if isWaiting, hasCheck := ctx.Value(callerCheckKey{}).(func() bool); hasCheck && !isWaiting() {
-		return cmp.Or(context.Cause(ctx), context.Canceled)
+		return cmp.Or(timing.GetCause(ctx), context.Canceled)
 	}
-	return context.Cause(ctx)
+	return timing.GetCause(ctx)
 }
 
 func (e *execution) applyCallerCheck(ctx context.Context, writer *register.Writer) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 )
 
@@ -56,7 +57,7 @@ func (c *Coordinator) RetryWrite(
 			_ = c.runtime.SleepFor(ctx, refusalBackoff+probeInterval) // The loop ends with ctx.
 		}
 	}
-	return RetryResult{WriterResult: register.WriterResult{Outcome: register.Outcome{Status: register.StatusUnavailable}}, Cause: context.Cause(ctx)}, nil
+	return RetryResult{WriterResult: register.WriterResult{Outcome: register.Outcome{Status: register.StatusUnavailable}}, Cause: timing.GetCause(ctx)}, nil
 }
 
 // SettleCommand submits the command of an indeterminate write until it is applied, conflicts or is fenced, or ctx ends.

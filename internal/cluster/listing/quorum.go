@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
@@ -70,7 +71,7 @@ func (q *quorumCall[Reply]) collectReplies(ctx context.Context) (map[placement.N
 		if replies, err := q.collectRepliesOnce(ctx); !errors.Is(err, errUnconfirmedTerm) {
 			return replies, err
 		} else if ctx.Err() != nil {
-			return nil, fmt.Errorf("%w: %w", err, context.Cause(ctx))
+			return nil, fmt.Errorf("%w: %w", err, timing.GetCause(ctx))
 		}
 	}
 }
@@ -113,7 +114,7 @@ func (q *quorumCall[Reply]) collectRepliesOnce(ctx context.Context) (map[placeme
 		}
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("no read quorum of key range %d answered%s: %w", q.ranges[0], lastFailure, context.Cause(ctx))
+			return nil, fmt.Errorf("no read quorum of key range %d answered%s: %w", q.ranges[0], lastFailure, timing.GetCause(ctx))
 		case <-ticker.C:
 			needsPlan = true
 		case confirmed := <-confirmations:

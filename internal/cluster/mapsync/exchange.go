@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -209,7 +210,7 @@ func (e *Exchanger) ExchangeMap(ctx context.Context, node placement.NodeID) erro
 	case result := <-results:
 		return result.Err
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return timing.GetCause(ctx)
 	}
 }
 

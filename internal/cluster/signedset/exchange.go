@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
@@ -145,7 +146,7 @@ func (r *Replica) pollNode(ctx context.Context, node placement.NodeID, request *
 	case peer.turn <- struct{}{}:
 		defer func() { <-peer.turn }()
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return nil, timing.GetCause(ctx)
 	}
 	if ownLife := r.updateAuthorities(); ownLife != peer.ownLife {
 		peer.ownLife, peer.cursor = ownLife, cursor{}
@@ -180,7 +181,7 @@ func (r *Replica) fetchEntries(
 		defer func() { <-r.fetchTurn }()
 	case <-time.After(fetchWaitTimeout):
 	case <-ctx.Done():
-		return false, context.Cause(ctx)
+		return false, timing.GetCause(ctx)
 	}
 	isComplete = true
 	for chunk := range slices.Chunk(r.listMissingIDs(ids), maxOfferedCount) {

@@ -197,7 +197,7 @@ func (o *round) describeFailure(ctx context.Context, failures map[placement.Node
 		return o.countCurrent(voter.Group) >= memberCount
 	})
 	err := fmt.Errorf("%w: %d of %d sites lack %d members that have caught up and answer (%w)",
-		ErrNoQuorum, len(absent), len(voters), memberCount, context.Cause(ctx))
+		ErrNoQuorum, len(absent), len(voters), memberCount, timing.GetCause(ctx))
 	for _, node := range slices.SortedFunc(maps.Keys(failures), compareNodes) {
 		if failures[node].err != nil {
 			return fmt.Errorf("%w; node %v: %s", err, node, failures[node].err.Error())
