@@ -30,7 +30,9 @@ func (s *Service) checkRestarts(
 	}
 	replies := s.queryRollbacks(ctx, clusterMap)
 	markRestoredDonors(replies.indexCounters().provesRestore, evidence, stateEvidence)
-	if own := &evidence[s.Self.Group]; own.merged.Contains(s.Self.Member) && own.statuses[s.Self.Member].Disk.IsRestored {
+	// A new disk also lacks its predecessor's counter, but vouches for nothing anyway.
+	own := &evidence[s.Self.Group]
+	if own.merged.Contains(s.Self.Member) && own.statuses[s.Self.Member].Disk.IsRestored && s.Replica.IsComplete() {
 		s.markOwnDiskRestored()
 	}
 	return replies

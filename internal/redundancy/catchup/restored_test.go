@@ -60,6 +60,15 @@ func TestProofOfARestoreOutlastsItsWitnessAndARestart(t *testing.T) {
 	c.verifyGap(restored, EvidenceGap{LacksDisks: true})
 }
 
+func TestNewDiskIsNotReportedAsRestored(t *testing.T) {
+	c, restored := newAnnouncedCluster(t), listGroupNodes(0, 1, 2)
+	c.rollBackNodes(restored)
+	c.replaceNodes(restored[:1])
+	c.verifyGap(restored, EvidenceGap{LacksDisks: true})
+	require.False(t, c.services[restored[0]].getDiskState().IsRestored)
+	require.True(t, c.services[restored[1]].getDiskState().IsRestored)
+}
+
 func TestTwoRestoredGroupsRecoverUnattended(t *testing.T) {
 	c := newAnnouncedCluster(t)
 	c.rollBackNodes(listGroupNodes(0, 1))
