@@ -207,8 +207,20 @@ func (s *survey) getMissingSlots(stripe int) sharing.SlotSet {
 	return sharing.AllSlots &^ s.found[stripe]
 }
 
+// MissingItemsError reports a stripe of which only FoundCount items were found. It wraps [ErrUnavailable].
+type MissingItemsError struct {
+	Group              placement.GroupID
+	Stripe, FoundCount int
+}
+
+func (e *MissingItemsError) Error() string {
+	return fmt.Sprintf("%v: group %d has %d of the %d items of stripe %d", ErrUnavailable, e.Group, e.FoundCount, placement.SlotsPerStripe, e.Stripe)
+}
+
+func (e *MissingItemsError) Unwrap() error { return ErrUnavailable }
+
 func (s *survey) newMissingItemError(stripe int) error {
-	return fmt.Errorf("%w: group %d has %d of the %d items of stripe %d", ErrUnavailable, s.getGroup(stripe), s.found[stripe].Count(), placement.SlotsPerStripe, stripe)
+	return &MissingItemsError{Group: s.getGroup(stripe), Stripe: stripe, FoundCount: s.found[stripe].Count()}
 }
 
 func (s *survey) isHolder(stripe int, node placement.NodeID) bool {

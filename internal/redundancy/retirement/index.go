@@ -134,15 +134,19 @@ func (d *dueIndex) takeWrites(
 			weights[group] = blockingWeight
 		}
 	}
-	var isRepairing [placement.MaxGroupCount]bool
+	var isRepairing, isDamaged [placement.MaxGroupCount]bool
 	for _, group := range request.RepairingGroups {
 		isRepairing[group] = true
+	}
+	for _, group := range request.DamagedGroups {
+		isDamaged[group] = true
 	}
 	isBlocked := func(entry *dueEntry, holderCount uint8) bool {
 		mayWait := holderCount <= DueHolderCount && uptime-entry.foundAt < maxRepairWait
 		var total uint8
 		for _, group := range entry.groups {
-			if group = min(group, placement.MaxGroupCount-1); mayWait && isRepairing[group] {
+			group = min(group, placement.MaxGroupCount-1)
+			if mayWait && isRepairing[group] || holderCount > DueHolderCount && isDamaged[group] {
 				return true
 			}
 			total += weights[group]

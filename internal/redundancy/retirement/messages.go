@@ -61,6 +61,8 @@ type TakeRequest struct {
 	UnavailableGroups []placement.GroupID
 	// RepairingGroups omits the writes with a stripe there that may wait for the repair.
 	RepairingGroups []placement.GroupID
+	// DamagedGroups omits the writes with a stripe there and over [DueHolderCount] retired holders.
+	DamagedGroups []placement.GroupID
 }
 
 // GetType implements [protocol.Request].
@@ -74,6 +76,7 @@ func (m *TakeRequest) Code(c *codec.Codec) {
 	codeGroup := func(group *placement.GroupID, c *codec.Codec) { codec.Index(c, group, placement.MaxGroupCount) }
 	codec.List(c, &m.UnavailableGroups, codeGroup)
 	codec.List(c, &m.RepairingGroups, codeGroup)
+	codec.List(c, &m.DamagedGroups, codeGroup)
 }
 
 // DueWrite is a committed write and its number of retired holders.

@@ -99,6 +99,7 @@ type worker struct {
 	assigned refresh.NodeAssignment
 	logger   *slog.Logger
 	queue    *jobQueue
+	damage   damageTracker
 	round    atomic.Pointer[roundState]
 	// rateBits holds the float64 refreshes per second of this worker without an overload.
 	rateBits atomic.Uint64
@@ -183,6 +184,7 @@ func (w *worker) takePage(ctx context.Context, node placement.NodeID) (page Page
 	request := &TakeRequest{
 		TableDigest: round.tableDigest, MinPriority: w.queue.getNextPriority(node),
 		UnavailableGroups: round.unavailableGroups, RepairingGroups: round.repairingGroups,
+		DamagedGroups: w.damage.listDamagedGroups(),
 	}
 	err := w.Call.callWithTimeout(ctx, node, request, &page)
 	if err == nil && page.NeedsTable {
@@ -253,6 +255,7 @@ func (w *worker) runJobs(ctx context.Context) {
 			if err != nil {
 				w.lastError.Store(&err)
 				w.failedCount.Add(1)
+				w.damage.recordFailure(err)
 			} else if outcome == refresh.OutcomeRefreshed {
 				w.refreshedCount.Add(1)
 			}
