@@ -25,6 +25,8 @@ type chainState struct {
 	// End is the position after the last block that was read, and Seal is its seal.
 	End  msglog.Position
 	Seal msglog.Seal
+	// EndOffset is the offset of End in its segment, or 0 if it is unknown.
+	EndOffset int64
 	// The times of the first header, the last signature and the last block, in Unix microseconds.
 	StartedAt, SignedAt, EndedAt uint64
 	// The messages that the chain records after End arrived after ReceivedFrom.
@@ -449,6 +451,9 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 		summary := reader.GetSummary()
 		scan.isLagging = summary.End.BlockCount < resumeAt.BlockCount && summary.Seal == msglog.SealNone
 		scan.damage = fmt.Errorf("segment %s lacks block %d, which an earlier audit has read", segment.File, resumeAt.BlockCount)
+	}
+	if scan.state.EndOffset = 0; scan.damage == nil && scan.cursor != nil {
+		scan.state.EndOffset = scan.cursor.GetOffset()
 	}
 	if scan.state.Seal, scan.state.NextSegment = reader.GetSummary().Seal, segment.Index; scan.state.Seal != msglog.SealNone {
 		scan.state.NextSegment++

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,6 +33,8 @@ const (
 type Continuous struct {
 	// IsUploading, if set, reports the files that a round must not prune yet.
 	IsUploading func(file string) bool
+	// AfterSave, if set, receives for each segment file the number of its bytes that the durable state has consumed.
+	AfterSave func(readSizes map[string]int64)
 	// BeforePrune, if set, receives the files that a round is about to delete.
 	BeforePrune func(ctx context.Context, files []string)
 
@@ -46,11 +49,14 @@ type Continuous struct {
 	// cursors lets a round continue inside a segment without reading its start again.
 	cursors map[msglog.ChainID]*msglog.Cursor
 	// noticedAt is described at [round.isPersistent].
-	noticedAt map[any]time.Time
-	// roundCount is that of the last commit.
-	roundCount  uint64
+	noticedAt   map[any]time.Time
 	maxGapCount int
 	assignment  assignment
+
+	// inputMutex is held while a round reads segments or has temporary files. It guards readChains.
+	inputMutex sync.Mutex
+	// readChains is at least as far as the database and the running round. It is nil until it is loaded.
+	readChains map[msglog.ChainID]chainState
 }
 
 // OpenContinuous creates directory if it is absent, and locks it until [Continuous.Close].
@@ -72,13 +78,15 @@ func (c *Continuous) openFiles(isPreview bool) (err error) {
 		if c.lock, err = lockFile(c.directory, os.O_RDONLY, syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 			return err
 		}
+		// A killed round has left its temporary files.
+		removeEntries(c.directory, spillPrefix)
 		if err = createPreviewLock(c.directory); err == nil {
 			c.database, err = c.openDatabase(privateFS{vfs.Default}, filepath.Join(c.directory, databaseDirectory), false)
 		}
 		return err
 	}
 	if lock, err := lockPreviews(c.directory, syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-		removePreviews(c.directory)
+		removeEntries(c.directory, previewPrefix)
 		_ = lock.Close() // The file was only locked.
 	}
 	if c.lock, err = lockPreviews(c.directory, syscall.LOCK_SH); err != nil {
@@ -122,10 +130,16 @@ func (c *Continuous) RunRound(ctx context.Context, options Options) (*Report, er
 		return nil, err
 	}
 	c.assignment.addRound(a.startedAt, a.report.Own)
+	if err := c.flushState(ctx); err != nil {
+		return &a.report, err
+	}
+	if c.AfterSave != nil {
+		c.AfterSave(a.listReadSizes())
+	}
 	return &a.report, c.publishState(ctx, a.report.PrunableFiles)
 }
 
-func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) error {
+func (c *Continuous) flushState(ctx context.Context) error {
 	flushed, err := c.database.AsyncFlush()
 	if err != nil {
 		return fmt.Errorf("save the audit state: %w", err)
@@ -133,11 +147,16 @@ func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) e
 	// On a full disk, the database logs the failure and retries.
 	select {
 	case <-flushed:
+		return nil
 	case <-time.After(flushTimeout):
 		return fmt.Errorf("the audit state was not saved within %v; check the disk of %s", flushTimeout, c.directory)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// publishState must follow [Continuous.flushState].
+func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) error {
 	if c.IsUploading != nil {
 		prunableFiles = slices.DeleteFunc(slices.Clone(prunableFiles), c.IsUploading)
 	}
@@ -146,7 +165,7 @@ func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) e
 			return ctx.Err()
 		}
 	}
-	return publishSnapshot(c.database, c.directory, c.roundCount, prunableFiles)
+	return publishSnapshot(c.database, c.directory, prunableFiles)
 }
 
 // runWithState is [Run] with Options.StateDirectory.
@@ -186,6 +205,9 @@ func runWithState(ctx context.Context, options Options) (report *Report, err err
 	if c.previewDirectory != "" {
 		report.PrunableFiles = nil
 		return report, nil
+	}
+	if err := c.flushState(ctx); err != nil {
+		return report, err
 	}
 	if !options.ShouldPrune {
 		return report, c.publishState(ctx, nil)

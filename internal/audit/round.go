@@ -174,13 +174,7 @@ func (c *Continuous) runRound(
 	r := a.round
 	a.path, r.explainsPath = path, explainsPath && path != nil
 	r.RoundCount++
-	err = useSpillFiles(cmp.Or(c.previewDirectory, c.directory), func(files *shardFiles) error {
-		if err := errors.Join(a.collectFacts(ctx, files), files.closeFiles()); err != nil {
-			return err
-		}
-		return a.evaluateAllFacts(ctx, files)
-	})
-	if err != nil {
+	if err := c.evaluateNewBlocks(ctx, a); err != nil {
 		return nil, err
 	}
 	a.concludeStrayDeltas()
@@ -206,7 +200,7 @@ func (c *Continuous) runRound(
 	if err := a.commitRound(); err != nil {
 		return nil, err
 	}
-	c.roundCount, c.cursors = r.RoundCount, map[msglog.ChainID]*msglog.Cursor{}
+	c.cursors = map[msglog.ChainID]*msglog.Cursor{}
 	for id, current := range a.chains {
 		if !current.IsFinished {
 			c.cursors[id] = current.cursor
@@ -214,6 +208,22 @@ func (c *Continuous) runRound(
 	}
 	a.reportRound()
 	return a, nil
+}
+
+// evaluateNewBlocks is the only step of a round that reads segments or has temporary files.
+func (c *Continuous) evaluateNewBlocks(ctx context.Context, a *auditor) error {
+	c.inputMutex.Lock()
+	defer c.inputMutex.Unlock()
+	err := useSpillFiles(cmp.Or(c.previewDirectory, c.directory), func(files *shardFiles) error {
+		if err := errors.Join(a.collectFacts(ctx, files), files.closeFiles()); err != nil {
+			return err
+		}
+		return a.evaluateAllFacts(ctx, files)
+	})
+	if err == nil {
+		c.readChains = a.listChainStates()
+	}
+	return err
 }
 
 // collectFacts writes to files the facts of the new blocks, and the saved ones that need an evaluation.
@@ -240,11 +250,8 @@ func (a *auditor) collectFacts(ctx context.Context, files *shardFiles) error {
 
 func (a *auditor) commitRound() error {
 	r := a.round
-	r.History, r.AffectedUntil, r.Chains = a.history, a.affectedUntil, map[msglog.ChainID]chainState{}
+	r.History, r.AffectedUntil, r.Chains = a.history, a.affectedUntil, a.listChainStates()
 	r.Claims, r.Counts, r.Worst, r.ProofEnd = a.report.Claims, a.report.History, a.report.Worst, a.findProofEnd()
-	for id, current := range a.chains {
-		r.Chains[id] = current.chainState
-	}
 	if err := r.commitChanges(&r.progress); err != nil {
 		return fmt.Errorf("save the audit state: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -61,12 +62,12 @@ func createPreviewLock(directory string) error {
 	return err
 }
 
-// removePreviews removes the directories of killed previews. The caller holds the exclusive lock.
-// That of another user affects no result, and stays until that user's next preview.
-func removePreviews(directory string) {
-	previews, _ := listEntries(directory, previewPrefix)
-	for _, preview := range previews {
-		_ = os.RemoveAll(preview)
+// removeEntries removes the directories with prefix that killed processes have left. The caller holds their
+// exclusive lock. That of another user affects no result, and stays until that user's next preview.
+func removeEntries(directory, prefix string) {
+	paths, _ := listEntries(directory, prefix)
+	for _, path := range paths {
+		_ = os.RemoveAll(path)
 	}
 }
 
@@ -85,7 +86,7 @@ func listEntries(directory string, prefixes ...string) (paths []string, err erro
 
 // publishSnapshot replaces the snapshot by one of the flushed database, and then deletes
 // prunableFiles. While a preview runs, it does nothing.
-func publishSnapshot(database *pebble.DB, directory string, roundCount uint64, prunableFiles []string) error {
+func publishSnapshot(database *pebble.DB, directory string, prunableFiles []string) error {
 	lock, err := lockPreviews(directory, syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, errLocked) {
 		return nil
@@ -93,7 +94,7 @@ func publishSnapshot(database *pebble.DB, directory string, roundCount uint64, p
 		return err
 	}
 	defer lock.Close()
-	removePreviews(directory)
+	removeEntries(directory, previewPrefix)
 	obsolete, err := listEntries(directory, snapshotPrefix, spillPrefix, format1StateFile, format1ShardPrefix)
 	if err != nil {
 		return err
@@ -102,7 +103,12 @@ func publishSnapshot(database *pebble.DB, directory string, roundCount uint64, p
 	if err := errors.Join(os.RemoveAll(temporary), database.Checkpoint(temporary)); err != nil {
 		return fmt.Errorf("create a snapshot of the audit state: %w", err)
 	}
-	snapshot := filepath.Join(directory, fmt.Sprintf("%s%020d", snapshotPrefix, roundCount))
+	var latestNumber uint64
+	for _, path := range obsolete {
+		number, _ := strconv.ParseUint(strings.TrimPrefix(filepath.Base(path), snapshotPrefix), 10, 64)
+		latestNumber = max(latestNumber, number)
+	}
+	snapshot := filepath.Join(directory, fmt.Sprintf("%s%020d", snapshotPrefix, latestNumber+1))
 	if err := os.Rename(temporary, snapshot); err != nil {
 		return err
 	}
@@ -113,6 +119,26 @@ func publishSnapshot(database *pebble.DB, directory string, roundCount uint64, p
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
+}
+
+// RenewSnapshot frees the tables that compactions have replaced since the last round, and that only its snapshot
+// keeps. It may be called during a round, whose flush can be waiting for that space.
+func (c *Continuous) RenewSnapshot() error {
+	c.inputMutex.Lock()
+	defer c.inputMutex.Unlock()
+	if snapshots, err := listEntries(c.directory, snapshotPrefix); err != nil || len(snapshots) == 0 {
+		return err
+	}
+	// The snapshot is the way back from a lost or corrupt database.
+	if isSaved, err := loadProgress(c.database, new(progress)); err != nil || !isSaved || c.corruptFile.Load() != nil {
+		return err
+	}
+	return publishSnapshot(c.database, c.directory, nil)
+}
+
+func hasFormat1State(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, format1StateFile))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // copySnapshot creates the directory target with the content of the latest snapshot, if there is one.
@@ -133,10 +159,6 @@ func copySnapshot(directory, target string) error {
 
 // HasState reports whether directory holds the saved state of an audit.
 func HasState(directory string) bool {
-	for _, name := range []string{databaseDirectory, format1StateFile} {
-		if _, err := os.Stat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
-			return true
-		}
-	}
-	return false
+	_, err := os.Stat(filepath.Join(directory, databaseDirectory))
+	return !errors.Is(err, fs.ErrNotExist) || hasFormat1State(directory)
 }

@@ -192,6 +192,11 @@ func (t *copyTable) deleteShippedFiles(keptFile string) (err error) {
 	return err
 }
 
+// canRetain reports whether file can wait until an audit has consumed it.
+func (t *copyTable) canRetain(file string, modifiedAt time.Time) bool {
+	return time.Since(modifiedAt) < maxRetention && !t.isSpaceLow(file)
+}
+
 func (t *copyTable) isSpaceLow(file string) bool {
 	availableBytes, totalBytes, err := t.getSpace(filepath.Dir(file))
 	return err == nil && msglog.IsSpaceLow(availableBytes, totalBytes)

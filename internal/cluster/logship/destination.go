@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -28,6 +29,19 @@ type progress struct {
 	isComplete bool
 	// directoryID names the collector's data directory for which size and isComplete hold.
 	directoryID string
+	// cacheGeneration is that of the latest reply. While it is set, the segment is not complete.
+	cacheGeneration string
+}
+
+// upload is one segment in one round.
+type upload struct {
+	*progress
+	segment    msglog.Segment
+	file       io.ReaderAt
+	fileSize   int64
+	isFinished bool
+	// isRetained lets the collector treat its copy as a cache.
+	isRetained bool
 }
 
 // destination ships a directory to one collector. One goroutine at a time may run its rounds.
@@ -42,6 +56,10 @@ type destination struct {
 	isAuditLagging atomic.Bool
 	// willRetry is true if another round follows this one.
 	willRetry bool
+	// isRetaining is true if this process will run that round.
+	isRetaining bool
+	// cacheGeneration is that of the finished segments of this round that the collector has only cached.
+	cacheGeneration string
 	// directoryID is that of the collector's latest reply, or empty before the first.
 	directoryID string
 	// hasReply is true if the collector has answered the latest request of this round.
@@ -67,7 +85,7 @@ func (d *destination) shipDirectory(ctx context.Context) error {
 	if err != nil {
 		return ignoreAbsence(err)
 	}
-	d.hasReply = false
+	d.hasReply, d.cacheGeneration = false, ""
 	current, backlogBytes := make(map[string]*progress, len(segments)), int64(0)
 	for _, segment := range segments {
 		state := d.progress[segment.File]
@@ -158,7 +176,11 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 		err = file.Sync()
 	}
 	if err == nil {
-		err = d.sendFrames(ctx, segment, diskio.NewCheckedReader(file.File), information.Size(), isFinished, state)
+		err = d.sendUpload(ctx, &upload{
+			progress: state, segment: segment, file: diskio.NewCheckedReader(file.File), fileSize: information.Size(),
+			isFinished: isFinished,
+			isRetained: d.isRetaining && d.shipper.copies.canRetain(segment.File, information.ModTime()),
+		})
 	}
 	if state.isForeign = errors.Is(err, ErrForeignSegment); state.isForeign {
 		d.isDeferring = false
@@ -167,7 +189,9 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 	}
 	// The writer repairs its open segment after a failed write, and nothing repairs a finished one.
 	isDamaged := msglog.IsDamage(err)
-	if isFinished && (err == nil || isDamaged) {
+	if isFinished && err == nil && state.cacheGeneration != "" {
+		d.cacheGeneration = cmp.Or(d.cacheGeneration, state.cacheGeneration)
+	} else if isFinished && (err == nil || isDamaged) {
 		state.isComplete = true
 		// A refusal of the first frames names no directory.
 		confirmation := collectorCopy{directoryID: cmp.Or(state.directoryID, d.directoryID)}
@@ -180,33 +204,62 @@ func (d *destination) shipSegment(ctx context.Context, segment msglog.Segment, s
 	return err
 }
 
-func (d *destination) sendFrames(
-	ctx context.Context, segment msglog.Segment, file io.ReaderAt, fileSize int64, isFinished bool, state *progress,
-) error {
-	for state.size < fileSize {
-		source := io.NewSectionReader(file, state.size, fileSize-state.size)
-		frames, err := msglog.ReadFrames(file, state.size, source, d.getRequestSize())
+// sendUpload sends the frames that the collector lacks. For a finished segment that it has only cached, it
+// asks whether the copy has been consumed or discarded.
+func (d *destination) sendUpload(ctx context.Context, u *upload) error {
+	for {
+		err := d.sendFrames(ctx, u)
+		if !u.isFinished || u.cacheGeneration == "" || u.size == 0 || err != nil && !msglog.IsDamage(err) {
+			return err
+		}
+		// A damaged file is renamed, and so cannot be sent again.
+		u.isRetained = u.isRetained && err == nil
+		sentSize := u.size
+		if requestErr := d.putFrames(ctx, u, nil); requestErr != nil || u.size >= sentSize {
+			return cmp.Or(requestErr, err)
+		}
+	}
+}
+
+func (d *destination) sendFrames(ctx context.Context, u *upload) error {
+	for u.size < u.fileSize {
+		offset := u.size
+		frames, err := msglog.ReadFrames(u.file, offset, io.NewSectionReader(u.file, offset, u.fileSize-offset), d.getRequestSize())
 		if len(frames.Data) == 0 {
 			return err
 		}
-		path := fmt.Sprintf("%s%s?%s=%d&%s=%d&%s=%d", SegmentPath, segment.GetName(), SizeParameter, fileSize,
-			OffsetParameter, state.size, GroupCountParameter, len(d.shipper.Map.Get().Groups))
-		if isFinished {
-			path += "&" + FinishedParameter
-		}
-		if d.willRetry {
-			path += "&" + BacklogParameter
-		}
-		reply, err := d.sendRequest(ctx, http.MethodPut, path, frames.Data)
-		d.isDeferring = err != nil || reply.Size < state.size+int64(len(frames.Data))
-		if err != nil {
+		err = d.putFrames(ctx, u, frames.Data)
+		if d.isDeferring = err != nil || u.size < offset+int64(len(frames.Data)); err != nil {
 			return err
 		}
-		if reply.Size < 0 || reply.Size == state.size {
-			return fmt.Errorf("the reply to frames at offset %d has size %d", state.size, reply.Size)
-		}
-		state.size, state.directoryID = reply.Size, reply.DirectoryID
 	}
+	return nil
+}
+
+// putFrames offers data at u.size, and updates u from the reply.
+func (d *destination) putFrames(ctx context.Context, u *upload, data []byte) error {
+	path := fmt.Sprintf("%s%s?%s=%d&%s=%d&%s=%d", SegmentPath, u.segment.GetName(), SizeParameter, u.fileSize,
+		OffsetParameter, u.size, GroupCountParameter, len(d.shipper.Map.Get().Groups))
+	if u.isFinished {
+		path += "&" + FinishedParameter
+	}
+	if d.willRetry {
+		path += "&" + BacklogParameter
+	}
+	if u.isRetained {
+		path += "&" + RetainedParameter
+	}
+	if d.cacheGeneration != "" {
+		path += "&" + GenerationParameter + "=" + url.QueryEscape(d.cacheGeneration)
+	}
+	reply, err := d.sendRequest(ctx, http.MethodPut, path, data)
+	if err != nil {
+		return err
+	}
+	if reply.Size < 0 || reply.Size == u.size && len(data) > 0 {
+		return fmt.Errorf("the reply to frames at offset %d has size %d", u.size, reply.Size)
+	}
+	u.size, u.directoryID, u.cacheGeneration = reply.Size, reply.DirectoryID, reply.CacheGeneration
 	return nil
 }
 

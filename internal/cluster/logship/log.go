@@ -76,6 +76,7 @@ func (l *Log) runRounds(ctx context.Context, d *destination) {
 		}
 		// A client may have no later process.
 		d.willRetry = !isLast || l.shipper.self.Role == identity.RoleNode
+		d.isRetaining = !isLast
 		switch err := d.runRound(ctx); {
 		case err == nil:
 			if hasWarned {

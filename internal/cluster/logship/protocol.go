@@ -1,5 +1,5 @@
 // Package logship copies message logs to collectors while they are written, and deletes
-// the local segments that the collectors have. docs/reference/message-log.md describes the protocol.
+// the local segments that the collectors have consumed. docs/reference/message-log.md describes the protocol.
 package logship
 
 import (
@@ -25,6 +25,12 @@ const (
 	// BacklogParameter marks a request of a sender that will retry. The
 	// collector may then store only a prefix of the frames.
 	BacklogParameter = "backlog"
+	// RetainedParameter marks a request of a sender that keeps its file until a reply lacks
+	// [AppendReply.CacheGeneration]. It asks again with requests that have no frames.
+	RetainedParameter = "retained"
+	// GenerationParameter is the [AppendReply.CacheGeneration] under which the collector had the sender's
+	// earlier segments. A collector of another generation refuses the request.
+	GenerationParameter = "generation"
 	// GroupCountParameter is the number of groups in the sender's cluster map. A collector whose
 	// map has fewer defers the frames, because its audit would not know the nodes that they name.
 	GroupCountParameter = "groups"
@@ -53,6 +59,9 @@ type AppendReply struct {
 	// Size is the durable size of the collector's copy. The collector has stored the
 	// frames only if their offset was the previous size.
 	Size int64 `json:"size"`
+	// CacheGeneration is set if the collector may still discard the copy, because its saved audit state has not
+	// consumed it. It changes with each discard and each restart.
+	CacheGeneration string `json:"cache_generation,omitempty"`
 	// DirectoryID changes when the collector's data directory is lost or replaced.
 	DirectoryID string `json:"directory_id,omitempty"`
 	// CollectorCount is the number of collectors in the collector's configuration, or 0 if that lists none.

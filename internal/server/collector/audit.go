@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/audit"
@@ -20,6 +21,9 @@ const roundInterval = 5 * time.Second
 func (s *server) runAudits(
 	ctx context.Context, state *audit.Continuous, clusterMap *placement.LiveMap,
 ) {
+	var reclamation sync.WaitGroup
+	defer reclamation.Wait()
+	reclamation.Go(func() { s.runReclamation(ctx, state) })
 	var loggedFailure string
 	startedAt := time.Now()
 	for pause := roundInterval; timing.SleepFor(ctx, pause) == nil; {
@@ -61,8 +65,11 @@ func (s *server) runAudits(
 }
 
 func (s *server) runRound(ctx context.Context, state *audit.Continuous) (*audit.Report, error) {
+	reclaimErr := s.reclaimSpace(state)
 	if err := s.storage.space.checkAuditSpace(s.storage.directory); err != nil {
-		return nil, err
+		return nil, errors.Join(err, reclaimErr)
+	} else if reclaimErr != nil {
+		s.reclaimWarnings.Do(func() { s.logger.Warn("cannot reclaim disk space", "error", reclaimErr) })
 	}
 	authorities, err := identity.LoadAuthoritiesWithRetired(s.authorityFile)
 	if err != nil {

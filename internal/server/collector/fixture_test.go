@@ -50,6 +50,8 @@ type testCollector struct {
 	stopServer         func()
 	// getSpace applies from the next start.
 	getSpace func(string) (availableBytes, totalBytes int64, err error)
+	// hasCache does too.
+	hasCache bool
 	// networkBytes counts what the collector has read from its connections.
 	networkBytes atomic.Int64
 }
@@ -93,6 +95,9 @@ func (f *fixture) startCollector(c *testCollector, role identity.Role) {
 	}
 	s.auditedMap.Store(f.clusterMap)
 	s.storage.space.getSpace, s.processID = c.getSpace, c.address
+	if c.hasCache {
+		s.storage.cache = newCopyCache()
+	}
 	listener, err := net.Listen("tcp", c.address)
 	require.NoError(f.t, err)
 	s.directoryID, err = loadDirectoryID(c.directory, "collector")

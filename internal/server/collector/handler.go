@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -109,21 +110,43 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 			return nil, err
 		}
 	}
-	file := s.storage.getCopyFile(sender, segment)
+	size, generation, err := s.storage.cache.runUpload(s.storage.getCopyFile(sender, segment),
+		query.Has(logship.RetainedParameter), query.Get(logship.GenerationParameter),
+		func() (int64, error) { return s.storeFrames(sender, segment, int64(offset), body, query) })
+	reply := s.createReply(size)
+	reply.CacheGeneration = generation
+	return reply, err
+}
+
+// storeFrames stores the admitted prefix of frames, and returns the size of the copy.
+func (s *server) storeFrames(
+	sender identity.Peer, segment msglog.Segment, offset int64, frames []byte, query url.Values,
+) (size int64, err error) {
+	if len(frames) == 0 {
+		return s.storage.appendFrames(sender, segment, offset, nil)
+	}
+	file, admitted := s.storage.getCopyFile(sender, segment), frames
 	senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64)
 	isCompleting := sizeErr == nil && query.Has(logship.FinishedParameter) &&
-		s.storage.space.grantCompletion(s.storage.directory, file, int64(offset), int64(len(body)), senderSize)
-	if query.Has(logship.BacklogParameter) && !isCompleting {
-		var err error
-		if body, err = s.storage.selectFrames(sender, body, int64(offset)); err != nil {
-			return nil, err
+		s.storage.space.grantCompletion(s.storage.directory, file, offset, int64(len(frames)), senderSize)
+	isPaced := query.Has(logship.BacklogParameter) && !isCompleting
+	var unfinishedFrom time.Time
+	if isPaced && s.storage.pacer != nil {
+		defer func() { s.storage.pacer.recordUpload(getSenderName(sender), unfinishedFrom) }()
+	}
+	if isPaced {
+		if admitted, err = s.storage.selectFrames(sender, frames, offset); err != nil {
+			return 0, err
 		}
 	}
-	size, err := s.storage.appendFrames(sender, segment, int64(offset), body)
+	size, err = s.storage.appendFrames(sender, segment, offset, admitted)
+	if len(admitted) == len(frames) && (errors.Is(err, errReserve) || err == nil && size < senderSize) {
+		_, unfinishedFrom = msglog.FindFrameAfter(frames, offset, time.Time{})
+	}
 	if err == nil && sizeErr == nil {
 		s.storage.uploads.recordRequest(file, 0 < size && size < senderSize)
 	}
-	return s.createReply(size), err
+	return size, err
 }
 
 // checkIssuer takes the first frames of a segment, and leaves all other checks of them to the storage.

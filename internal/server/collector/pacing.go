@@ -2,6 +2,8 @@ package collector
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +30,22 @@ type backlogPacer struct {
 	earliestDeferral time.Time
 	// isActive is true from a deferral until a whole window has none.
 	isActive bool
+	// unfinishedUploads holds for each sender that has not sent all its admitted frames the time from which
+	// they are missing. It is cleared with each window.
+	unfinishedUploads map[string]time.Time
+}
+
+// recordUpload records the latest request of a sender. unfinishedFrom is zero unless it has more admitted frames.
+func (p *backlogPacer) recordUpload(senderName string, unfinishedFrom time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if delete(p.unfinishedUploads, senderName); unfinishedFrom.IsZero() {
+		return
+	}
+	if p.unfinishedUploads == nil {
+		p.unfinishedUploads = map[string]time.Time{}
+	}
+	p.unfinishedUploads[senderName] = unfinishedFrom
 }
 
 // hasBacklog reports whether a paced backlog has not ended.
@@ -65,9 +83,14 @@ func (p *backlogPacer) selectFrames(data []byte, offset int64, isAuditBehind boo
 func (p *backlogPacer) advanceWindow() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	defer clear(p.unfinishedUploads)
 	if p.isActive = !p.earliestDeferral.IsZero(); !p.isActive {
 		return false
 	}
-	p.admittedUntil, p.earliestDeferral = p.earliestDeferral.Add(pacingWindow), time.Time{}
+	// A busy sender needs longer for its window, and would fall further behind with each.
+	windowStart := slices.MinFunc(append(slices.Collect(maps.Values(p.unfinishedUploads)), p.earliestDeferral), time.Time.Compare)
+	if p.earliestDeferral = (time.Time{}); windowStart.Add(pacingWindow).After(p.admittedUntil) {
+		p.admittedUntil = windowStart.Add(pacingWindow)
+	}
 	return true
 }

@@ -19,6 +19,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
 	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
@@ -65,6 +67,8 @@ type server struct {
 	processID string
 	// ownReport is that of the last round, or nil.
 	ownReport atomic.Pointer[audit.PartitionReport]
+
+	discardWarnings, reclaimWarnings rate.Sometimes
 }
 
 // Run serves as the collector that settings describes until ctx ends.
@@ -83,8 +87,12 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	defer pool.Close()
 	s := &server{
 		credentials: pool.GetCredentials(), logger: logger, collectorCount: len(settings.Client.CollectorAddresses),
-		storage: &storage{directory: logDirectory, senders: map[string]*senderLog{}, pacer: new(backlogPacer)},
-		reads:   newReadKeeper(settings, logger), authorityFile: settings.Client.TLS.AuthorityFile,
+		storage: &storage{
+			directory: logDirectory, senders: map[string]*senderLog{}, pacer: new(backlogPacer), cache: newCopyCache(),
+			ballastFile: filepath.Join(settings.DataDirectory, ballastFileName),
+		},
+		discardWarnings: rate.Sometimes{Interval: time.Minute}, reclaimWarnings: rate.Sometimes{Interval: time.Minute},
+		reads: newReadKeeper(settings, logger), authorityFile: settings.Client.TLS.AuthorityFile,
 	}
 	if peer := s.credentials.GetPeer(); peer.Role != identity.RoleCollector {
 		return fmt.Errorf("the certificate names %v, expected the role %v", peer, identity.RoleCollector)
@@ -109,8 +117,10 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 	for _, peer := range s.peers {
 		defer peer.Close()
 	}
+	s.reads.removeOldestFiles()
+	reclaimErr := s.storage.adjustBallast()
 	if err := s.storage.space.checkAuditSpace(logDirectory); err != nil {
-		return err
+		return errors.Join(err, reclaimErr)
 	}
 	if s.directoryID, err = loadDirectoryID(settings.DataDirectory, s.credentials.GetPeer().Name); err != nil {
 		return err
@@ -124,6 +134,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 		return errors.Join(err, state.Close())
 	}
 	state.IsUploading, state.BeforePrune = s.storage.uploads.isUploading, s.reads.addSegments
+	state.AfterSave = s.storage.cache.recordReadSizes
 	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return errors.Join(err, state.Close())

@@ -2,16 +2,13 @@ package collector
 
 import (
 	"os"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // liveSender writes one frame a second, and offers a storage all that it lacks.
@@ -94,30 +91,4 @@ func TestFrameFromTheFutureDoesNotEndPacing(t *testing.T) {
 		_, err := pacer.selectFrames([]byte(content), 0, false)
 		require.NoError(t, err)
 	})
-}
-
-// The injected space is what a round leaves whose state has grown by more than the reserve.
-func TestStateThatTakesTheReserveStopsThePruningThatWouldFreeIt(t *testing.T) {
-	f := newFixture(t, 1)
-	c := f.collectors[0]
-	writer, err := msglog.Open(msglog.Options{Directory: c.directory, Credentials: f.issueCredentials(testClient)})
-	require.NoError(t, err)
-	require.NoError(t, writer.Close())
-	state, err := audit.OpenContinuous(t.TempDir())
-	require.NoError(t, err)
-	defer func() { require.NoError(t, state.Close()) }()
-
-	c.storage.space.getSpace = func(string) (int64, int64, error) { return 0, 24 << 30, nil }
-	_, err = c.runRound(t.Context(), state)
-	logBytes := measureSegments(c.directory)
-	knownbugtest.ExpectSymptom(t, "slow-collector-fills-its-disk",
-		err != nil && strings.Contains(err.Error(), "free some space or enlarge it") && logBytes > 0,
-		"the round returned %v and left %d bytes of logs", err, logBytes)
-
-	_, err = state.RunRound(t.Context(), audit.Options{
-		Map: f.clusterMap, Authorities: f.issueCredentials(testOperator).GetAuthorities(),
-		LogDirectories: []string{c.directory},
-	})
-	require.NoError(t, err)
-	require.Zero(t, measureSegments(c.directory), "a round with space prunes the segment")
 }

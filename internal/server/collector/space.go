@@ -2,6 +2,7 @@ package collector
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -12,7 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
 )
 
-// Only an audit round frees space, and it must save its state first. Logs therefore leave it a
+// An audit round must save its state before it prunes. Logs therefore leave it a
 // reserve of 1/reserveDivisor of the file system, and at most maxReserveSize bytes.
 const (
 	reserveDivisor = 8
@@ -28,6 +29,8 @@ const (
 	// minAuditSpace is the space without which the database of the audit would fail fatally.
 	minAuditSpace = 128 << 10
 )
+
+var errReserve = errors.New("the collector's disk is nearly full")
 
 // spaceGuard divides the disk between the logs and the audit. The zero value is valid.
 type spaceGuard struct {
@@ -123,8 +126,8 @@ func (g *spaceGuard) admitFrames(directory, file string, offset, byteCount int64
 	pendingBytes := g.pendingBytes.Add(byteCount)
 	availableBytes, reserveSize := g.measureSpace(directory)
 	if !g.useCompletion(file, offset+byteCount) && reserveSize > 0 && availableBytes-pendingBytes < reserveSize {
-		err = fmt.Errorf("the collector's disk has %d bytes available, of which %d are reserved for its audit",
-			availableBytes, reserveSize)
+		err = fmt.Errorf("%w: it has %d bytes available, of which %d are reserved for its audit",
+			errReserve, availableBytes, reserveSize)
 	}
 	return func() { g.pendingBytes.Add(-byteCount) }, err
 }
@@ -145,6 +148,12 @@ func (g *spaceGuard) needsPacing(directory string) bool {
 func (g *spaceGuard) exceedsAuditBudget(directory string, byteCount int64) bool {
 	_, reserveSize := g.measureSpace(directory)
 	return byteCount >= cmp.Or(reserveSize, maxReserveSize)/auditBudgetDivisor
+}
+
+// isExhausted reports whether the audit, or another program, has taken more of the reserve than logs can.
+func (g *spaceGuard) isExhausted(directory string) bool {
+	availableBytes, reserveSize := g.measureSpace(directory)
+	return reserveSize > 0 && availableBytes < max(reserveSize/completionDivisor, minAuditSpace)
 }
 
 // checkAuditSpace returns an error if the disk of directory is too full for an audit round.

@@ -24,6 +24,7 @@ import (
 
 const (
 	statementDirectoryName = "statements"
+	nodeDirectoryPrefix    = "node-"
 	// maxCopyCount bounds the copies of one sender that need no scan before an append.
 	maxCopyCount = 256
 	scanSize     = 1 << 20
@@ -46,14 +47,16 @@ type senderLog struct {
 	copies      map[string]segmentCopy
 }
 
-// storage holds the copies of segments. A copy only grows, by frames that continue its hash chain.
+// storage holds the copies of segments. A copy grows by frames that continue its hash chain.
 type storage struct {
 	directory string
 	space     spaceGuard
-	// pacer is nil without an audit, whose rounds advance it.
-	pacer    *backlogPacer
-	uploads  uploadTable
-	lateLogs lateLogGuard
+	// ballastFile is empty, and pacer and cache are nil, without an audit.
+	ballastFile string
+	pacer       *backlogPacer
+	cache       *copyCache
+	uploads     uploadTable
+	lateLogs    lateLogGuard
 	// logBytes is the size of all copies after the last round.
 	logBytes atomic.Int64
 	// receivedBytes is the size of the frames stored since the audit last ended a round without a backlog.
@@ -65,7 +68,7 @@ type storage struct {
 
 func getSenderName(sender identity.Peer) string {
 	if sender.Role == identity.RoleNode {
-		return fmt.Sprintf("node-%d-%d", sender.Node.Group, sender.Node.Member)
+		return fmt.Sprintf("%s%d-%d", nodeDirectoryPrefix, sender.Node.Group, sender.Node.Member)
 	}
 	// The name in a certificate need not be a file name.
 	digest := sha256.Sum256([]byte(sender.Name))
@@ -123,10 +126,14 @@ func (s *storage) appendFrames(sender identity.Peer, segment msglog.Segment, off
 		return 0, fmt.Errorf("%w: %v is replaced by incarnation %d", errForbidden, sender, log.incarnation)
 	}
 	segment.File = s.getCopyFile(sender, segment)
-	releaseSpace, err := s.space.admitFrames(s.directory, segment.File, offset, int64(len(data)))
-	defer releaseSpace()
-	if err != nil {
-		return 0, err
+	if len(data) > 0 {
+		releaseSpace, err := s.space.admitFrames(s.directory, segment.File, offset, int64(len(data)))
+		defer releaseSpace()
+		if err != nil {
+			return 0, err
+		}
+	} else if s.cache.isConsumed(segment.File, offset) {
+		return offset, nil // The copy may be pruned.
 	}
 	// After an error, the next request verifies the file again.
 	known := log.copies[segment.File]

@@ -28,6 +28,9 @@ func (c *Cursor) GetPosition() (segmentIndex uint64, end Position) {
 	return c.header.SegmentIndex, c.summary.End
 }
 
+// GetOffset returns the number of bytes of the segment before c.
+func (c *Cursor) GetOffset() int64 { return c.offset }
+
 // IsAtBlockEnd reports whether r has returned every record of its last block.
 func (r *Reader) IsAtBlockEnd() bool { return len(r.decoder.data) == 0 }
 

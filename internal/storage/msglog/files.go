@@ -68,6 +68,9 @@ func openChainFiles(options Options) (*chainFiles, error) {
 	if options.Directory == "" || options.Credentials == nil {
 		return nil, errors.New("open message log: Options needs Directory and Credentials")
 	}
+	if options.Credentials.GetPeer().Role == identity.RoleNode {
+		options.SegmentSize = cmp.Or(options.SegmentSize, DefaultNodeSegmentSize)
+	}
 	options.SegmentSize = cmp.Or(options.SegmentSize, DefaultSegmentSize)
 	options.SegmentAge = cmp.Or(options.SegmentAge, DefaultSegmentAge)
 	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, DefaultCheckpointInterval)

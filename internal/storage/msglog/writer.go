@@ -15,7 +15,9 @@ import (
 
 // Defaults of [Options].
 const (
-	DefaultSegmentSize        = 16 << 20
+	DefaultSegmentSize = 16 << 20
+	// A collector stores the whole open segment of every node, so those are smaller.
+	DefaultNodeSegmentSize    = 4 << 20
 	DefaultSegmentAge         = 2 * time.Minute
 	DefaultCheckpointInterval = 5 * time.Second
 )
