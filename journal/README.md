@@ -88,6 +88,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Revoking certificates and rotating keys](key-rotation.md)
 - [Message log: durability at the price of one sync](message-log.md)
 - [Log shipping](log-shipping.md)
+- [A collector that frees its own disk](collector-disk.md)
 - [Auditing the message logs](audit.md)
 - [A continuous audit that survives dead nodes](continuous-audit.md)
 - [The audit proves only time that evidence covers](audit-positive-coverage.md)

@@ -119,7 +119,7 @@ A segment is sealed at 16 MiB, after 2 minutes, and when the process exits.
 
 | Case | Local segments |
 |-|-|
-| Every collector has a finished segment | Deleted. A node keeps its latest one |
+| Every collector has consumed or pinned a finished segment | Deleted. A node keeps its latest one |
 | Only some have it | A file `*.shipped-ID` for each of those prevents a second upload, until that collector names another data directory. Kept for 48 hours, or until the available space is below both 4 GiB and 10%, or below both 384 MiB and 37.5%. Even then, each partition must have it. The other collectors must then be replaced |
 | A collector reports more collectors than the sender lists | As if only some had it. `log ship` fails until `collector_addresses` is corrected |
 | None has it | Kept. A full disk stops writes |
@@ -133,11 +133,11 @@ A segment is sealed at 16 MiB, after 2 minutes, and when the process exits.
 
 Without collectors, `sharevault log archive SOURCE DESTINATION` verifies and moves the finished segments of a directory, for an audit by hand.
 
-A collector serves HTTP over mutual TLS, and verifies the certificate of each request. It keeps segments in `logs/SENDER/`, statements in `logs/statements/`, its audit in `audit-state/`, the reads of pruned segments in `reads/`, and a random identifier in `directory-id`. Logs leave the audit a reserve of an eighth of the file system, at most 2 GiB. The rest of a finished segment may use three quarters of that reserve, because only a whole segment can be pruned. With under 16 GiB available, or from 2 GiB of unpruned logs until the backlog ends, it takes old frames in the order of time, 15 s of them for each audit round. While the proof is over 15 s behind the logs of most nodes, it also reserves twice the size of the state, at most 4 GiB, for the late log, and defers all later frames. That log, `audit declare --lost` or more space ends the deferral. The logs of a stopped site are late too. Both rules apply to requests with the parameter `backlog`, which `log ship` and an exiting client omit. With under 128 KiB available, rounds fail and the collector refuses to start.
+A collector serves HTTP over mutual TLS, and verifies the certificate of each request. It keeps segments in `logs/SENDER/`, statements in `logs/statements/`, its audit in `audit-state/`, the reads of pruned segments in `reads/`, and a random identifier in `directory-id`. Logs leave the audit a reserve of an eighth of the file system, at most 2 GiB. With under 16 GiB available, or from 2 GiB of unpruned logs until the backlog ends, it takes old frames in the order of time, 15 s of them for each audit round. While the proof is over 15 s behind the logs of most nodes, it also reserves twice the size of the state, at most 4 GiB, for the late log, and defers all later frames. That log, `audit declare --lost` or more space ends the deferral. The logs of a stopped site are late too. Both rules apply to requests with the parameter `backlog`, which `log ship` and an exiting client omit. With under 128 KiB available, rounds fail and the collector refuses to start.
 
 | Request | Role | Effect |
 |-|-|-|
-| `PUT /v1/segments/NAME?offset=N&groups=G&size=S` | The segment's writer | Appends whole frames that continue the hash chain, if `N` is the size of the copy. Returns its durable size, the directory identifier, its partition, and whether the proof is over 2 minutes old. Deferred while the collector's map has fewer than `G` groups, or its disk is down to the reserve. The parameter `finished` states that `S` is final. A copy shorter than `S` is not pruned for 2 minutes. Refused once a later incarnation has sent |
+| `PUT /v1/segments/NAME?offset=N&groups=G&size=S` | The segment's writer | Appends whole frames that continue the hash chain, if `N` is the size of the copy. Returns its durable size, the directory identifier, its partition, and whether the proof is over 2 minutes old. Deferred while the collector's map has fewer than `G` groups, or its disk is down to the reserve. With the parameter `retained`, the reply has a cache generation until the saved state has consumed the copy; a request without frames asks again, and one with another `generation` is refused. A copy shorter than `S` is not pruned for 2 minutes. Refused once a later incarnation has sent |
 | `PUT /v1/statements` | Operator | Stores a statement about a lost log |
 | `GET /v1/directory` | Node, client, operator | The directory identifier |
 | `GET /v1/report` | Collector | The result for its partition |

@@ -398,6 +398,12 @@ func (s *scanner) openSegment(current *chain, segment msglog.Segment, scan *segm
 		scan.damage = errors.Join(fmt.Errorf("segment %s is not from %v", segment.File, current.Owner), err)
 		return nil, reader.Close()
 	}
+	// Only the blocks that the saved state has read may be skipped.
+	if s.round != nil {
+		if _, err := reader.SkipReleasedBlocks(current.End.BlockCount); err != nil {
+			return nil, errors.Join(err, reader.Close())
+		}
+	}
 	return reader, nil
 }
 

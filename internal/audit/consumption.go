@@ -41,6 +41,23 @@ func (a *auditor) listReadSizes() map[string]int64 {
 	return sizes
 }
 
+// listReleasableCursors returns the argument of [Continuous.AfterPrune]. It omits the evidence of violations.
+func (a *auditor) listReleasableCursors() map[string]*msglog.Cursor {
+	cursors := map[string]*msglog.Cursor{}
+	for id, current := range a.chains {
+		if current.cursor == nil || current.IsFinished || current.Seal != msglog.SealNone {
+			continue
+		}
+		index, end := current.cursor.GetPosition()
+		for _, copies := range current.segments {
+			if copies[0].Index == index && end == current.End && !a.round.EvidenceSegments[segmentName{id, index}] {
+				cursors[copies[0].File] = current.cursor
+			}
+		}
+	}
+	return cursors
+}
+
 // VisitUnreadLogs calls visit while no round reads the logs. visit may remove the bytes of a segment from
 // getReadSize on, if it also removes the later segments of that log. Unlike the other methods, it may
 // be called during a round, and then does not wait for the disk space that the round's commit needs.

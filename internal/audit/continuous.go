@@ -37,6 +37,8 @@ type Continuous struct {
 	AfterSave func(readSizes map[string]int64)
 	// BeforePrune, if set, receives the files that a round is about to delete.
 	BeforePrune func(ctx context.Context, files []string)
+	// AfterPrune, if set, receives the cursor of each partly read segment file. It may call [msglog.ReleaseBlocks].
+	AfterPrune func(cursors map[string]*msglog.Cursor)
 
 	directory string
 	// previewDirectory, if set, holds the database instead of directory, and is temporary.
@@ -136,7 +138,11 @@ func (c *Continuous) RunRound(ctx context.Context, options Options) (*Report, er
 	if c.AfterSave != nil {
 		c.AfterSave(a.listReadSizes())
 	}
-	return &a.report, c.publishState(ctx, a.report.PrunableFiles)
+	return &a.report, c.publishState(ctx, a.report.PrunableFiles, func() {
+		if c.AfterPrune != nil {
+			c.AfterPrune(a.listReleasableCursors())
+		}
+	})
 }
 
 func (c *Continuous) flushState(ctx context.Context) error {
@@ -156,7 +162,7 @@ func (c *Continuous) flushState(ctx context.Context) error {
 }
 
 // publishState must follow [Continuous.flushState].
-func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) error {
+func (c *Continuous) publishState(ctx context.Context, prunableFiles []string, afterPrune func()) error {
 	if c.IsUploading != nil {
 		prunableFiles = slices.DeleteFunc(slices.Clone(prunableFiles), c.IsUploading)
 	}
@@ -165,7 +171,7 @@ func (c *Continuous) publishState(ctx context.Context, prunableFiles []string) e
 			return ctx.Err()
 		}
 	}
-	return publishSnapshot(c.database, c.directory, prunableFiles)
+	return publishSnapshot(c.database, c.directory, prunableFiles, afterPrune)
 }
 
 // runWithState is [Run] with Options.StateDirectory.
@@ -210,7 +216,7 @@ func runWithState(ctx context.Context, options Options) (report *Report, err err
 		return report, err
 	}
 	if !options.ShouldPrune {
-		return report, c.publishState(ctx, nil)
+		return report, c.publishState(ctx, nil, func() {})
 	}
-	return report, c.publishState(ctx, report.PrunableFiles)
+	return report, c.publishState(ctx, report.PrunableFiles, func() {})
 }

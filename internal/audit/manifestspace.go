@@ -2,12 +2,17 @@ package audit
 
 import (
 	"errors"
+	"log"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wayward-custody/sharevault/internal/base/diskio"
 )
 
 // manifestFS repeats the writes of a database's manifest while the disk is full.
@@ -17,6 +22,8 @@ type manifestFS struct {
 	directory string
 	// isOpen is false during pebble.Open, whose caller receives the failures.
 	isOpen atomic.Bool
+	// hasSpaceFailure is set by each write of the database that finds the disk full.
+	hasSpaceFailure atomic.Bool
 	// failures offers the error of each attempt that is repeated.
 	failures chan error
 }
@@ -31,9 +38,24 @@ func (f *manifestFS) retryWhileFull(attempt func() error) error {
 		case f.failures <- err:
 		default:
 		}
-		delayRetry(err)
+		f.delayRetry(err)
 	}
 }
+
+// delayRetry pauses a flush or compaction that has failed, which the database would repeat at once.
+func (f *manifestFS) delayRetry(err error) {
+	log.Printf("background error of the audit state: %v", err)
+	if diskio.IsSpaceError(err) {
+		f.hasSpaceFailure.Store(true)
+	}
+	if errors.As(err, new(syscall.Errno)) || pebble.IsCorruptionError(err) {
+		time.Sleep(backgroundRetryDelay)
+	}
+}
+
+// TakeSpaceFailure reports whether a write of the database, which it repeats, has found the disk full since
+// the last call. It may be called during a round.
+func (c *Continuous) TakeSpaceFailure() bool { return c.fileSystem.hasSpaceFailure.Swap(false) }
 
 func (f *manifestFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	// A marker file names the current manifest.

@@ -170,7 +170,8 @@ func (a *auditor) forgetHistory(maxGapCount int) {
 		}
 		for _, life := range lives {
 			// Reading a client's chain again repeats its facts, which changes no result.
-			if life.IsFinished && len(life.segments) == 0 || a.isAbandoned(life) {
+			// A segment is pruned first, because its read blocks may be released.
+			if len(life.segments) == 0 && (life.IsFinished || a.isAbandoned(life)) {
 				delete(a.chains, life.id)
 				r.LastDroppedChainStart = max(r.LastDroppedChainStart, getChainStart(life.id))
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
+	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
 // The entries of a state directory. Its owner locks the directory itself.
@@ -85,8 +86,8 @@ func listEntries(directory string, prefixes ...string) (paths []string, err erro
 }
 
 // publishSnapshot replaces the snapshot by one of the flushed database, and then deletes
-// prunableFiles. While a preview runs, it does nothing.
-func publishSnapshot(database *pebble.DB, directory string, prunableFiles []string) error {
+// prunableFiles and calls afterPrune. While a preview runs, it does nothing.
+func publishSnapshot(database *pebble.DB, directory string, prunableFiles []string, afterPrune func()) error {
 	lock, err := lockPreviews(directory, syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, errLocked) {
 		return nil
@@ -116,8 +117,9 @@ func publishSnapshot(database *pebble.DB, directory string, prunableFiles []stri
 		return err
 	}
 	for _, path := range append(obsolete, prunableFiles...) {
-		err = errors.Join(err, os.RemoveAll(path))
+		err = errors.Join(err, os.RemoveAll(path), os.RemoveAll(msglog.GetCursorFile(path)))
 	}
+	afterPrune()
 	return err
 }
 
@@ -133,7 +135,7 @@ func (c *Continuous) RenewSnapshot() error {
 	if isSaved, err := loadProgress(c.database, new(progress)); err != nil || !isSaved || c.corruptFile.Load() != nil {
 		return err
 	}
-	return publishSnapshot(c.database, c.directory, nil)
+	return publishSnapshot(c.database, c.directory, nil, func() {})
 }
 
 func hasFormat1State(directory string) bool {

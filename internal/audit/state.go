@@ -7,7 +7,6 @@ import (
 	"log"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,14 +51,6 @@ func (databaseLogger) Infof(string, ...any)                   {}
 func (databaseLogger) Errorf(format string, arguments ...any) { log.Printf(format, arguments...) }
 func (databaseLogger) Fatalf(format string, arguments ...any) { log.Panicf(format, arguments...) }
 
-// delayRetry pauses a flush or compaction that has failed, which the database would repeat at once.
-func delayRetry(err error) {
-	log.Printf("background error of the audit state: %v", err)
-	if errors.As(err, new(syscall.Errno)) || pebble.IsCorruptionError(err) {
-		time.Sleep(backgroundRetryDelay)
-	}
-}
-
 // openDatabase returns a database whose batches are atomic, and durable after the next flush.
 // The message logs stand in for its write-ahead log.
 func (c *Continuous) openDatabase(disk vfs.FS, directory string, isPreview bool) (*pebble.DB, error) {
@@ -73,7 +64,7 @@ func (c *Continuous) openDatabase(disk vfs.FS, directory string, isPreview bool)
 		EventListener: &pebble.EventListener{
 			// The default would end the process.
 			DataCorruption:  func(information pebble.DataCorruptionInfo) { c.corruptFile.Store(&information.Path) },
-			BackgroundError: delayRetry,
+			BackgroundError: c.fileSystem.delayRetry,
 		},
 	}
 	options.DisableTableStats = isPreview

@@ -27,4 +27,6 @@ The script has little margin: its control peaks at 10.8 of the 12.25 MiB below t
 
 **Fix.** The first rejected idea, with a budget. A sender states that its segment is finished, and the collector commits the whole rest of it, for only as many segments as fit in three quarters of the reserve. Each of those can therefore be completed, audited and pruned. Such a request skips the pacing and the cutoff for late logs, which would otherwise hold a commitment for ever. A collector also prunes a node's last segment once it has a rotation seal; it used to wait for the next one, for which there was no space.
 
-**Tests.** `collector.TestIncompleteSegmentAtTheReserveIsCompletedAndPruned` is the former expected failure. Its records used to coincide with the rotations, so that half of the runs had a segment of 7 instead of 6, which does not fit above the last quarter of the reserve; they are now 1 ms later. `TestSendersCompleteTheirSegmentsInTurnWithinTheReserve` checks the budget.
+**Later replaced.** Completions ran out of the order of time and enlarged the state. The collector now [releases the consumed prefix](../collector-disk.md), the third rejected idea.
+
+**Tests.** `collector.TestIncompleteSegmentAtTheReserveIsCompletedAndPruned` is the former expected failure. Its records used to coincide with the rotations, so that half of the runs had a segment of 7 instead of 6, which does not fit above the last quarter of the reserve; they are now 1 ms later.

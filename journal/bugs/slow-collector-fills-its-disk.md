@@ -14,6 +14,6 @@
 - *Bound a round in bytes.* The logs would still reach the reserve.
 - *Prune what earlier rounds have audited before a round starts.* Each round has already done so.
 
-**Still open.** Open segments cannot be pruned (up to 16 MiB for each sender, 10 GB for 600), and the state grows, so a disk that is too small can still reach its reserve. If a round then needs more than the reserve, only a larger disk helps: pruning follows a saved state, and the senders may have deleted their copies of the unread logs. A fix would size each round by the available space.
+**The rest of the bug.** Pacing left a deadlock. Pruning followed a saved state and needed a whole segment, so incomplete segments (up to 10 GB for 600 senders) and a state that had taken the reserve stopped each other for good. [A collector now frees its own disk](../collector-disk.md).
 
-**Tests.** `collector.TestSlowAuditPacesCurrentFramesBeforeTheDiskFills` and `TestFrameFromTheFutureDoesNotEndPacing`, with injected space and rounds. `TestStateThatTakesTheReserveStopsThePruningThatWouldFreeIt` is expected to fail. The large run was not repeated for this entry.
+**Tests.** `collector.TestSlowAuditPacesCurrentFramesBeforeTheDiskFills`, `TestFrameFromTheFutureDoesNotEndPacing`, `TestFullCollectorDiscardsUnreadLogsAndFetchesThemAgain`, which replaces the expected failure, and `TestIncompleteSegmentAtTheReserveIsCompletedAndPruned`.

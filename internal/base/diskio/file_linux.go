@@ -89,3 +89,10 @@ func (f *File) ReadAhead(offset, size int64) error {
 func (f *File) AllocateSpace(offset, size int64) error {
 	return f.RunSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, offset, size) })
 }
+
+// DeallocateSpace frees the size bytes at offset, which then read as zeros. The size of the file stays.
+func (f *File) DeallocateSpace(offset, size int64) error {
+	return f.RunSystemCall("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
+	})
+}

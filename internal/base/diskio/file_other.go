@@ -27,3 +27,6 @@ func (*File) ReadAhead(_, _ int64) error { return errors.ErrUnsupported }
 
 // AllocateSpace fails with [errors.ErrUnsupported].
 func (*File) AllocateSpace(_, _ int64) error { return errors.ErrUnsupported }
+
+// DeallocateSpace returns [errors.ErrUnsupported].
+func (*File) DeallocateSpace(_, _ int64) error { return errors.ErrUnsupported }

@@ -240,9 +240,6 @@ func (d *destination) sendFrames(ctx context.Context, u *upload) error {
 func (d *destination) putFrames(ctx context.Context, u *upload, data []byte) error {
 	path := fmt.Sprintf("%s%s?%s=%d&%s=%d&%s=%d", SegmentPath, u.segment.GetName(), SizeParameter, u.fileSize,
 		OffsetParameter, u.size, GroupCountParameter, len(d.shipper.Map.Get().Groups))
-	if u.isFinished {
-		path += "&" + FinishedParameter
-	}
 	if d.willRetry {
 		path += "&" + BacklogParameter
 	}

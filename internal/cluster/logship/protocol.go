@@ -19,9 +19,6 @@ const (
 	OffsetParameter = "offset"
 	// SizeParameter is the size of the sender's file. It is optional, and delays the pruning of a shorter copy.
 	SizeParameter = "size"
-	// FinishedParameter states that the sender's file has its final size. A collector whose disk is down
-	// to its reserve may then still complete its copy, in order to prune it.
-	FinishedParameter = "finished"
 	// BacklogParameter marks a request of a sender that will retry. The
 	// collector may then store only a prefix of the frames.
 	BacklogParameter = "backlog"

@@ -69,7 +69,7 @@ func (s *server) runRound(ctx context.Context, state *audit.Continuous) (*audit.
 	if err := s.storage.space.checkAuditSpace(s.storage.directory); err != nil {
 		return nil, errors.Join(err, reclaimErr)
 	} else if reclaimErr != nil {
-		s.reclaimWarnings.Do(func() { s.logger.Warn("cannot reclaim disk space", "error", reclaimErr) })
+		s.warnAboutReclamation(reclaimErr)
 	}
 	authorities, err := identity.LoadAuthoritiesWithRetired(s.authorityFile)
 	if err != nil {
@@ -113,7 +113,7 @@ func describeReport(report *audit.Report) logship.Status {
 func measureSegments(directory string) (byteCount int64) {
 	segments, _ := msglog.ListSegments(directory) // The round has reported the same error.
 	for _, segment := range segments {
-		byteCount += getFileSize(segment.File)
+		byteCount += max(getFileSize(segment.File)-msglog.GetReleasedSize(segment.File), 0)
 	}
 	return byteCount
 }

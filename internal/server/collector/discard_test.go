@@ -54,6 +54,7 @@ func (c *auditingCollector) restartCollector(stateDirectory string) {
 	c.state, err = audit.OpenContinuous(stateDirectory)
 	require.NoError(t, err)
 	c.state.IsUploading, c.state.AfterSave = c.storage.uploads.isUploading, c.storage.cache.recordReadSizes
+	c.state.AfterPrune = c.releaseConsumedBlocks
 }
 
 func (c *auditingCollector) runCheckedRound() *audit.Report {

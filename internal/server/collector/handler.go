@@ -127,9 +127,7 @@ func (s *server) storeFrames(
 	}
 	file, admitted := s.storage.getCopyFile(sender, segment), frames
 	senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64)
-	isCompleting := sizeErr == nil && query.Has(logship.FinishedParameter) &&
-		s.storage.space.grantCompletion(s.storage.directory, file, offset, int64(len(frames)), senderSize)
-	isPaced := query.Has(logship.BacklogParameter) && !isCompleting
+	isPaced := query.Has(logship.BacklogParameter)
 	var unfinishedFrom time.Time
 	if isPaced && s.storage.pacer != nil {
 		defer func() { s.storage.pacer.recordUpload(getSenderName(sender), unfinishedFrom) }()

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/audit"
@@ -25,15 +26,14 @@ const (
 	maxBallastSize  = 16 << 20
 )
 
-// reclaimSpace frees what needs no saved state: the ballast, the frames that the next round could not
-// afford, and the obsolete tables of the snapshot. It may run during a round.
+// reclaimSpace frees the ballast and the frames that the next round could not afford. It may run during a round.
 func (s *server) reclaimSpace(state *audit.Continuous) error {
 	spaceFactor := float64(roundSpaceFactor)
 	if report := s.ownReport.Load(); report != nil {
 		spaceFactor *= float64(report.Audited.GetCells().CountCells()) / writerange.CellCount
 	}
 	err := s.storage.adjustBallast()
-	err = errors.Join(err, state.VisitUnreadLogs(func(getReadSize func(msglog.Segment) int64) error {
+	return errors.Join(err, state.VisitUnreadLogs(func(getReadSize func(msglog.Segment) int64) error {
 		byteCount, err := s.storage.discardUnreadFrames(getReadSize, spaceFactor)
 		if byteCount > 0 {
 			s.discardWarnings.Do(func() {
@@ -42,19 +42,40 @@ func (s *server) reclaimSpace(state *audit.Continuous) error {
 		}
 		return err
 	}))
-	if s.storage.space.isExhausted(s.storage.directory) {
-		err = errors.Join(err, state.RenewSnapshot())
-	}
-	return err
 }
 
-// runReclamation serves a round whose commit or flush is waiting for space.
-func (s *server) runReclamation(ctx context.Context, state *audit.Continuous) {
-	for timing.SleepFor(ctx, reclaimInterval) == nil {
-		if s.storage.space.isExhausted(s.storage.directory) {
-			_ = s.reclaimSpace(state) // The next round reports the same error.
+// releaseConsumedBlocks is [audit.Continuous.AfterPrune]. Incomplete copies could otherwise fill the disk, and leave
+// no space for the frames that would complete them. It costs the reads of those segments in the read log, which
+// accepts none while space is this short.
+func (s *server) releaseConsumedBlocks(cursors map[string]*msglog.Cursor) {
+	if !s.storage.space.isShort(s.storage.directory) {
+		return
+	}
+	for file, cursor := range cursors {
+		// A scan of the copy must not meet blocks that were released after its start.
+		log := s.storage.getSenderLog(filepath.Base(filepath.Dir(file)))
+		log.mutex.Lock()
+		err := msglog.ReleaseBlocks(file, cursor)
+		if log.mutex.Unlock(); err != nil && !errors.Is(err, os.ErrNotExist) {
+			s.warnAboutReclamation(err)
 		}
 	}
+}
+
+// runReclamation serves a commit, flush or compaction that is waiting for space.
+func (s *server) runReclamation(ctx context.Context, state *audit.Continuous) {
+	for timing.SleepFor(ctx, reclaimInterval) == nil {
+		if !state.TakeSpaceFailure() {
+			continue
+		}
+		if err := errors.Join(s.reclaimSpace(state), state.RenewSnapshot()); err != nil {
+			s.warnAboutReclamation(err)
+		}
+	}
+}
+
+func (s *server) warnAboutReclamation(err error) {
+	s.reclaimWarnings.Do(func() { s.logger.Warn("cannot reclaim disk space", "error", err) })
 }
 
 // adjustBallast deletes the ballast from a full disk, and creates it beyond the reserve.

@@ -134,7 +134,7 @@ func Run(ctx context.Context, settings *config.Collector, logger *slog.Logger) e
 		return errors.Join(err, state.Close())
 	}
 	state.IsUploading, state.BeforePrune = s.storage.uploads.isUploading, s.reads.addSegments
-	state.AfterSave = s.storage.cache.recordReadSizes
+	state.AfterSave, state.AfterPrune = s.storage.cache.recordReadSizes, s.releaseConsumedBlocks
 	listener, err := tcp.Listen(settings.ListenAddress)
 	if err != nil {
 		return errors.Join(err, state.Close())

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/diskio"
 )
@@ -24,8 +21,6 @@ const (
 	maxUnpacedLogBytes = 2 << 30
 	// Frames of any age are paced once 1/auditBudgetDivisor of the reserve has arrived ahead of the audit.
 	auditBudgetDivisor = 2
-	// The completion of copies leaves 1/completionDivisor of the reserve.
-	completionDivisor = 4
 	// minAuditSpace is the space without which the database of the audit would fail fatally.
 	minAuditSpace = 128 << 10
 )
@@ -38,67 +33,6 @@ type spaceGuard struct {
 	getSpace func(path string) (availableBytes, totalBytes int64, err error)
 	// pendingBytes is the size of the appends in progress.
 	pendingBytes atomic.Int64
-
-	mutex sync.Mutex
-	// completions is indexed by file.
-	completions map[string]completion
-}
-
-// completion is the permission to extend one copy into the reserve.
-type completion struct {
-	// The copy has storedSize bytes, and the segment finalSize.
-	storedSize, finalSize int64
-	expiresAt             time.Time
-}
-
-// grantCompletion reports whether the byteCount bytes at offset of file may use the reserve. Only a whole
-// segment can be pruned, so incomplete copies would otherwise fill the disk for good. All that it grants
-// fit together, up to the finalSize of each.
-func (g *spaceGuard) grantCompletion(directory, file string, offset, byteCount, finalSize int64) bool {
-	availableBytes, reserveSize := g.measureSpace(directory)
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(g.completions, func(_ string, granted completion) bool { return now.After(granted.expiresAt) })
-	if g.isGrantedLocked(file, offset+byteCount) {
-		return true
-	}
-	isRefused := reserveSize > 0 && availableBytes-g.pendingBytes.Load()-byteCount < reserveSize
-	if !isRefused || offset == 0 || offset+byteCount > finalSize || offset != getFileSize(file) {
-		return false
-	}
-	for _, granted := range g.completions {
-		availableBytes -= granted.finalSize - granted.storedSize
-	}
-	if availableBytes-(finalSize-offset) < reserveSize/completionDivisor {
-		return false
-	}
-	if g.completions == nil {
-		g.completions = map[string]completion{}
-	}
-	g.completions[file] = completion{offset, finalSize, now.Add(connectionTimeout)}
-	return true
-}
-
-func (g *spaceGuard) isGrantedLocked(file string, size int64) bool {
-	granted, exists := g.completions[file]
-	return exists && size <= granted.finalSize
-}
-
-// useCompletion reports whether file may grow to size in the reserve, and accounts for that.
-func (g *spaceGuard) useCompletion(file string, size int64) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if !g.isGrantedLocked(file, size) {
-		return false
-	}
-	granted := g.completions[file]
-	if granted.storedSize = size; size == granted.finalSize {
-		delete(g.completions, file)
-	} else {
-		g.completions[file] = granted
-	}
-	return true
 }
 
 // getFileSize returns 0 for an absent file.
@@ -120,12 +54,12 @@ func (g *spaceGuard) measureSpace(directory string) (availableBytes, reserveSize
 	return availableBytes, min(totalBytes/reserveDivisor, maxReserveSize)
 }
 
-// admitFrames checks that byteCount bytes may be stored at offset of file, which is below directory.
+// admitFrames checks that byteCount bytes may be stored below directory.
 // The caller must call release after it has stored them, also after an error.
-func (g *spaceGuard) admitFrames(directory, file string, offset, byteCount int64) (release func(), err error) {
+func (g *spaceGuard) admitFrames(directory string, byteCount int64) (release func(), err error) {
 	pendingBytes := g.pendingBytes.Add(byteCount)
 	availableBytes, reserveSize := g.measureSpace(directory)
-	if !g.useCompletion(file, offset+byteCount) && reserveSize > 0 && availableBytes-pendingBytes < reserveSize {
+	if reserveSize > 0 && availableBytes-pendingBytes < reserveSize {
 		err = fmt.Errorf("%w: it has %d bytes available, of which %d are reserved for its audit",
 			errReserve, availableBytes, reserveSize)
 	}
@@ -150,10 +84,10 @@ func (g *spaceGuard) exceedsAuditBudget(directory string, byteCount int64) bool 
 	return byteCount >= cmp.Or(reserveSize, maxReserveSize)/auditBudgetDivisor
 }
 
-// isExhausted reports whether the audit, or another program, has taken more of the reserve than logs can.
-func (g *spaceGuard) isExhausted(directory string) bool {
+// isShort reports whether less than twice the reserve is available below directory.
+func (g *spaceGuard) isShort(directory string) bool {
 	availableBytes, reserveSize := g.measureSpace(directory)
-	return reserveSize > 0 && availableBytes < max(reserveSize/completionDivisor, minAuditSpace)
+	return availableBytes < 2*reserveSize
 }
 
 // checkAuditSpace returns an error if the disk of directory is too full for an audit round.

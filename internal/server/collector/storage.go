@@ -127,7 +127,7 @@ func (s *storage) appendFrames(sender identity.Peer, segment msglog.Segment, off
 	}
 	segment.File = s.getCopyFile(sender, segment)
 	if len(data) > 0 {
-		releaseSpace, err := s.space.admitFrames(s.directory, segment.File, offset, int64(len(data)))
+		releaseSpace, err := s.space.admitFrames(s.directory, int64(len(data)))
 		defer releaseSpace()
 		if err != nil {
 			return 0, err
@@ -213,15 +213,15 @@ func createCopy(sender identity.Peer, segment msglog.Segment, data []byte) (segm
 
 // recoverCopy removes what a crash left after the last valid frame, and syncs the rest.
 func recoverCopy(file *diskio.File) (stored segmentCopy, err error) {
+	if stored, err = findReleasedEnd(file.Name()); err != nil {
+		// The cause is no fault of the request, so the sender must keep its file.
+		return stored, fmt.Errorf("read %s: %s", file.Name(), err.Error())
+	}
 	for {
 		source := io.NewSectionReader(diskio.NewCheckedReader(file.File), stored.size, math.MaxInt64-stored.size)
 		frames, err := msglog.ReadFrames(file, stored.size, source, scanSize)
 		if err != nil && (!msglog.IsDamage(err) || stored.size == 0 && frames.Header == nil) {
-			// The cause is no fault of the request, so the sender must keep its file.
 			return stored, fmt.Errorf("read %s: %s", file.Name(), err.Error())
-		}
-		if frames.Header != nil {
-			stored.owner = frames.Header.Owner
 		}
 		if len(frames.Data) == 0 {
 			break
@@ -230,6 +230,18 @@ func recoverCopy(file *diskio.File) (stored segmentCopy, err error) {
 	}
 	directory := filepath.Dir(file.Name())
 	return stored, errors.Join(file.Truncate(stored.size), file.Sync(), atomicfile.SyncDirectory(directory))
+}
+
+// findReleasedEnd returns the prefix of a copy that needs no scan.
+func findReleasedEnd(file string) (released segmentCopy, err error) {
+	segment, _ := msglog.ParseSegmentName(file)
+	reader, err := msglog.OpenReader(segment)
+	if err != nil {
+		return segmentCopy{}, err
+	}
+	released.owner = reader.GetHeader().Owner
+	released.size, err = reader.SkipReleasedBlocks(math.MaxUint64)
+	return released, errors.Join(err, reader.Close())
 }
 
 // storeStatement names the file by its content, so a repeated request adds nothing.
