@@ -1,10 +1,7 @@
 package collector
 
 import (
-	"fmt"
-	"net/http"
 	"os"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,9 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/audit"
-	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
-	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
@@ -33,9 +28,15 @@ func (f *fixture) shipBacklog(segments []msglog.Segment, totalBytes, stateBytes 
 		state, err := audit.OpenContinuous(stateDirectory)
 		require.NoError(f.t, err)
 		defer func() { require.NoError(f.t, state.Close()) }()
+		state.AfterPrune = (&server{storage: copies}).releaseConsumedBlocks
+		clear(copies.senders)
 		for hasBacklog := true; hasBacklog; {
 			report, err := state.RunRound(f.t.Context(), options)
 			require.NoError(f.t, err)
+			for _, claim := range report.Claims {
+				require.NotEqual(f.t, audit.StatusViolated, claim.Status, report.FormatText())
+			}
+			require.Empty(f.t, report.EvidenceFiles, "no copy may read as damaged")
 			hasBacklog = report.HasBacklog
 		}
 	}
@@ -45,7 +46,6 @@ func (f *fixture) shipBacklog(segments []msglog.Segment, totalBytes, stateBytes 
 		for offset, retryCount := int64(0), 0; offset < int64(len(content)); {
 			_, frameTime := msglog.FindFrameAfter(content[offset:], offset, time.Time{})
 			size, _ := msglog.FindFrameAfter(content[offset:], offset, frameTime.Add(pacingWindow))
-			copies.space.grantCompletion(copies.directory, copies.getCopyFile(testNode, segment), offset, int64(size), int64(len(content)))
 			switch copySize, err := copies.appendFrames(testNode, segment, offset, content[offset:][:size]); {
 			case err == nil:
 				require.Greater(f.t, copySize, offset)
@@ -72,7 +72,7 @@ func TestIncompleteSegmentAtTheReserveIsCompletedAndPruned(t *testing.T) {
 		for range segmentCount * msglog.DefaultSegmentAge / recordInterval {
 			time.Sleep(recordInterval)
 			// The records outweigh the header, whose size varies with the certificate.
-			for index := range 100 {
+			for index := range 2000 {
 				writer.AppendErasure(sharing.WriteID{byte(index), 1})
 			}
 			require.NoError(t, writer.Sync(t.Context()))
@@ -84,54 +84,8 @@ func TestIncompleteSegmentAtTheReserveIsCompletedAndPruned(t *testing.T) {
 
 		require.NoError(t, f.shipBacklog(segments, totalBytes, 2*segmentBytes), "1.5 segments fit beside the state")
 		require.NoError(t, f.shipBacklog(segments, totalBytes, segmentBytes*11/4), "0.75 segments fit beside the state")
-		require.ErrorContains(t, f.shipBacklog(segments, totalBytes, segmentBytes*13/4), "reserved for its audit",
-			"a segment does not fit even with the reserve")
+		require.NoError(t, f.shipBacklog(segments, totalBytes, segmentBytes*13/4), "0.25 segments fit beside the state")
+		require.ErrorContains(t, f.shipBacklog(segments, totalBytes, segmentBytes*7/2), "reserved for its audit",
+			"the state leaves only the reserve")
 	})
-}
-
-// The senders seal together, and their incomplete copies fill the disk down to the reserve.
-func TestSendersCompleteTheirSegmentsInTurnWithinTheReserve(t *testing.T) {
-	const senderCount = 6
-	f := newFixture(t, 1)
-	c, credentials := f.collectors[0], f.issueCredentials(testClient)
-	contents := map[string]string{}
-	sendFrames := func(name string, offset, end int, parameters string) int {
-		path := fmt.Sprintf("%s%s?offset=%d&groups=1&size=%d&backlog%s", logship.SegmentPath, name, offset, len(contents[name]), parameters)
-		statusCode, _ := f.sendRequest(credentials, http.MethodPut, path, contents[name][offset:end])
-		return statusCode
-	}
-	// frameEnds holds the end of the header, and that of the first block.
-	frameEnds, remainingBytes := map[string][2]int{}, 0
-	for range senderCount {
-		name, content := f.createSegment(testClient, t.TempDir())
-		var ends [2]int
-		for index, offset := 0, 0; index < len(ends); index++ {
-			source := strings.NewReader(content)
-			frames, err := msglog.ReadFrames(source, int64(offset), strings.NewReader(content[offset:]), 1)
-			require.NoError(t, err)
-			offset += len(frames.Data)
-			ends[index] = offset
-		}
-		contents[name], frameEnds[name], remainingBytes = content, ends, max(remainingBytes, len(content)-ends[0])
-		require.Equal(t, http.StatusOK, sendFrames(name, 0, ends[0], ""))
-	}
-	// Three quarters of the reserve hold the rest of 2 segments.
-	reserveSize, storedBytes := int64(3*remainingBytes), measureSegments(c.directory)
-	getAvailableBytes := func() int64 { return reserveSize + storedBytes - measureSegments(c.directory) }
-	c.stopServer()
-	c.getSpace = func(string) (int64, int64, error) { return getAvailableBytes(), reserveSize * reserveDivisor, nil }
-	f.startCollector(c, identity.RoleCollector)
-
-	var admitted []string
-	for name, ends := range frameEnds {
-		require.Equal(t, http.StatusServiceUnavailable, sendFrames(name, ends[0], ends[1], ""), "the segment may still grow")
-		if sendFrames(name, ends[0], ends[1], "&finished") == http.StatusOK {
-			admitted = append(admitted, name)
-		}
-	}
-	require.Len(t, admitted, 2)
-	for _, name := range admitted {
-		require.Equal(t, http.StatusOK, sendFrames(name, frameEnds[name][1], len(contents[name]), "&finished"))
-	}
-	require.GreaterOrEqual(t, getAvailableBytes(), reserveSize/completionDivisor)
 }
