@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpproxy"
+
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
@@ -44,10 +46,16 @@ func newVaultConnection(options *VaultOptions) (*vaultConnection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("VAULT_ADDR: %w", err)
 	}
+	proxies := httpproxy.FromEnvironment()
+	proxies.HTTPProxy = "" // A proxy would see the token of a plaintext request.
+	findProxy := proxies.ProxyFunc()
 	throttle := newThrottle(blockTimeoutFactor * options.RetryTimeout)
 	return &vaultConnection{options: options, address: address, throttle: throttle, httpClient: &http.Client{
-		Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: options.Concurrency + 1},
-		Timeout:   vaultRequestTimeout,
+		Transport: &http.Transport{
+			TLSClientConfig: options.TLS, MaxIdleConnsPerHost: options.Concurrency + 1,
+			Proxy: func(request *http.Request) (*url.URL, error) { return findProxy(request.URL) },
+		},
+		Timeout: vaultRequestTimeout,
 		// Following a redirect would send the token to a host that the operator did not name, or in plaintext.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil

@@ -293,3 +293,25 @@ func TestVaultSourceFollowsNoRedirect(t *testing.T) {
 	_, err = newVaultConnection(&VaultOptions{Address: "http://vault.invalid:8200"})
 	require.ErrorContains(t, err, "unencrypted")
 }
+
+func TestVaultSourceTunnelsThroughTheHTTPSProxy(t *testing.T) {
+	requests := make(chan string, 16)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requests <- request.Method + " " + request.Host + " " + request.Header.Get("X-Vault-Token")
+		writer.WriteHeader(http.StatusForbidden)
+	}))
+	defer proxy.Close()
+	for name, value := range map[string]string{"HTTPS_PROXY": proxy.URL, "HTTP_PROXY": proxy.URL, "NO_PROXY": "", "no_proxy": ""} {
+		t.Setenv(name, value)
+	}
+	connection, err := newVaultConnection(&VaultOptions{Address: "https://vault.invalid:8200", Token: "token"})
+	require.NoError(t, err)
+	_, err = connection.sendRequest(t.Context(), "sys/health", nil, 1, nil)
+	require.Error(t, err)
+	require.Equal(t, "CONNECT vault.invalid:8200 ", <-requests)
+
+	transport, _ := connection.httpClient.Transport.(*http.Transport)
+	selected, err := transport.Proxy(httptest.NewRequest(http.MethodGet, "http://vault.invalid:8200", nil))
+	require.NoError(t, err)
+	require.Nil(t, selected, "the proxy of a plaintext request")
+}
