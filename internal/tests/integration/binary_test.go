@@ -18,7 +18,7 @@ import (
 
 func TestBinaryServesThroughEveryInterfaceAndFault(t *testing.T) {
 	const pathPrefix = "confidential-path"
-	b := buildBinary(t)
+	b := buildBinaryOnDisk(t)
 	b.runDevUp()
 	b.getStatus(exitSuccess)
 	interfaces := map[string]secretInterface{"library": b.newLibraryInterface(), "CLI": b.newCommandInterface(), "gateway": b.newHTTPInterface()}

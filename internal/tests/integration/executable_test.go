@@ -35,6 +35,8 @@ const (
 type binary struct {
 	t                     *testing.T
 	executable, directory string
+	// isOnDisk is true if the cluster's files must be on a real disk.
+	isOnDisk bool
 }
 
 // buildExecutable links the binary once for all tests.
@@ -58,6 +60,25 @@ func buildBinary(t *testing.T) *binary {
 	executable, err := buildExecutable()
 	require.NoError(t, err)
 	return &binary{t: t, executable: executable, directory: t.TempDir()}
+}
+
+// buildBinaryOnDisk is buildBinary for a cluster whose syncs reach a disk, although the temporary directory may be in memory.
+func buildBinaryOnDisk(t *testing.T) *binary {
+	b := buildBinary(t)
+	b.isOnDisk = true
+	b.directory = b.createDirectory()
+	return b
+}
+
+func (b *binary) createDirectory() string {
+	parent := os.Getenv("SHAREVAULT_TEST_DISK_DIRECTORY")
+	if !b.isOnDisk || parent == "" {
+		return b.t.TempDir()
+	}
+	directory, err := os.MkdirTemp(parent, "sharevault-test-") //nolint:usetesting // TempDir has no choice of parent.
+	require.NoError(b.t, err)
+	b.t.Cleanup(func() { require.NoError(b.t, os.RemoveAll(directory)) })
+	return directory
 }
 
 type commandResult struct {

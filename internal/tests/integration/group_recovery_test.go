@@ -89,7 +89,7 @@ func TestForcedRecoveryWithTooFewDisks(t *testing.T) {
 
 // The runbook of docs/operations/blocked-recovery.md, on the built program.
 func TestClusterRestartsWithoutALostSite(t *testing.T) {
-	b := buildBinary(t)
+	b := buildBinaryOnDisk(t)
 	b.runDevUp("--sites", "5")
 	b.getStatus(exitSuccess)
 	putSecret := func(path string) {

@@ -41,7 +41,7 @@ var subcommands = map[provision.Kind]string{
 func deployCluster(b *binary) *deployment {
 	block, reservation, err := sitenet.AllocateBlock()
 	require.NoError(b.t, err)
-	d := &deployment{binary: b, block: block, root: b.t.TempDir(), processes: map[string]provision.Process{}}
+	d := &deployment{binary: b, block: block, root: b.createDirectory(), processes: map[string]provision.Process{}}
 	registerCleanup(b.t, func() {
 		for _, handle := range d.handles {
 			require.NoError(b.t, handle.Kill())

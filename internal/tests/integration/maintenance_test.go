@@ -97,7 +97,7 @@ func buildOtherRelease(t *testing.T) string {
 }
 
 func TestRollingUpgradeRefusesNoRequest(t *testing.T) {
-	next := buildBinary(t)
+	next := buildBinaryOnDisk(t)
 	previous := *next
 	previous.executable = buildOtherRelease(t)
 	d := deployCluster(&previous)
