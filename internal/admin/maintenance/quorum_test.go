@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/server/status"
+	"github.com/wayward-custody/sharevault/internal/server/status/statustest"
 )
 
 func TestDrainKeepsTheWriteQuorumOfEveryKey(t *testing.T) {
@@ -47,4 +49,26 @@ func TestDrainKeepsTheWriteQuorumOfEveryKey(t *testing.T) {
 			assert.ErrorContains(t, err, "no write quorum", testCase.name)
 		}
 	}
+}
+
+func TestDrainFollowsAFailover(t *testing.T) {
+	c := statustest.NewCluster(t, 12, 1)
+	assert.NoError(t, c.Map.SetSurvivalGoal(placement.GoalRegion))
+	c.RemoveSites(0, 3, 6, 9)
+	state := suspension.State{Term: 1, Phase: suspension.PhaseClosed, TopologyTerm: 1, Topology: suspension.PlanTopology(c.Map)}
+	checkDrain := func(nodes ...placement.NodeID) error {
+		c.ChangeNodes(func(node *status.Node) { node.Suspension = suspension.Register{Promise: state.Term, State: state} })
+		return CheckDrain(c.Map, c.NewReport(), nodes)
+	}
+	assert.ErrorContains(t, checkDrain(placement.NodeID{Group: 1}), "no write quorum", "before the failover")
+
+	state.Term, state.Phase, state.Sites = 2, suspension.PhaseActive, state.Topology.GetRegionSites(0)
+	assert.NoError(t, checkDrain(placement.NodeID{Group: 1}))
+	var nodes []placement.NodeID
+	for _, group := range []placement.GroupID{1, 2, 4, 5, 7, 8, 10, 11} {
+		nodes = append(nodes, placement.NodeID{Group: group}, placement.NodeID{Group: group, Member: 1})
+	}
+	assert.ErrorContains(t, checkDrain(nodes...), "no write quorum", "two members of each group")
+	c.RemoveSites(2)
+	assert.ErrorContains(t, checkDrain(placement.NodeID{Group: 1}), "no write quorum", "beside another lost site")
 }

@@ -36,7 +36,12 @@ func CheckDrain(clusterMap *placement.Map, report *status.Report, nodes []placem
 			obstacles = append(obstacles, fmt.Errorf("group %d: %s", group.ID, group.Problem))
 		}
 	}
-	return errors.Join(append(obstacles, checkWriteQuorums(clusterMap, report, nodes))...)
+	// In a failover, two groups can be a write quorum.
+	if err := checkWriteQuorums(clusterMap, report, nodes); err != nil &&
+		(!report.HasSuspendedSites() || !report.CanServeWithout(nodes)) {
+		obstacles = append(obstacles, err)
+	}
+	return errors.Join(obstacles...)
 }
 
 // checkWriteQuorums returns an error if one of nodes votes for a key that would have no write
