@@ -18,7 +18,7 @@
  * seeded-bug: RESTARTED_TARGET -DSUSPENDED=0 a process of the target that started after the publication is a substitute
  * seeded-bug: WITHOUT_PARTNER -DSUSPENDED=6 a target that has lost its disk inherits again without the other group of its pair
  * seeded-bug: LATE_STATE -DSUSPENDED=6 it judges that by the state after its pulls
- * seeded-bug: ANY_HEIR_OF_PAIR -DSUSPENDED=6 a target that is no substitute inherits from the source and its partner alone
+ * seeded-bug: ANY_HEIR_OF_PAIR -DSUSPENDED=6 a target that is no substitute inherits from the pair of the previous groups alone
  * seeded-bug: SUBSTITUTES_ARE_CURRENT -DSUSPENDED=3 substitutes that are not suspended count as holders of a pair's writes
  */
 #define BIT(index) (1 << (index))
@@ -112,7 +112,7 @@ active proctype run_move() {
 			initially_suspended = initially_suspended | suspended;
 			donors = donors | BIT(n); merge_from(TARGET, BIT(n))
 		:: SIZE(donors) >= 3 && HAS_PARTNER -> has_inherited = true
-		:: HAS_PAIR(1) && !CONTAINS(SUSPENDED, TARGET) && (15 & ~(SUSPENDED & 14) & ~donors) == 0 && MAY_INHERIT_FROM_PAIR ->
+		:: HAS_PAIR(0) && (15 & ~SUSPENDED & ~donors) == 0 && MAY_INHERIT_FROM_PAIR ->
 			has_inherited = true
 		/* A group merges only the key ranges of which it is a primary group, and no target is its donor. */
 		:: IS_ACKNOWLEDGED && CONTAINS(suspended, n) ->

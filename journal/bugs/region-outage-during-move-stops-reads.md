@@ -22,7 +22,7 @@
 
 The source needs the same evidence: its inherited version can pass that of a key range which it has left without its records.
 
-**Writes.** Under the goal `region`, T's substitutes inherit from A and B while C and D are suspended. With the reads alone fixed, the script had 9% of the keys refuse writes.
+**Writes.** Under the goal `region`, T's substitutes inherit from the pair of the previous groups. With the reads alone fixed, the script had 9% of the keys refuse writes. My first rule required a pair of the new groups, and left the 9%: a batch is inherited as a whole, and some of its sources were in the region.
 
 **A second bug, which the model found.** T inherits, and writes with its partner D while B and C are suspended. It loses its disks, recovers under a map without the key range, and inherits again from A, B and C. T and B then answered an older version. An inheritance now needs D while B and C are suspended. My first fix used the state after the pulls, and Spin showed B closing between its donation and that check (`LATE_STATE`). It was not reproduced on real processes.
 

@@ -186,8 +186,8 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, cluster
 	return nil
 }
 
-// isInheritedFromPair reports whether the source of a move and the partner of this group suffice as its donors, while
-// the two other groups of the key range are suspended.
+// isInheritedFromPair reports whether the active pair of the previous primary groups of a key range suffices as the
+// donors of this node.
 //
 // The donors intersect each write quorum of the previous groups. They have the new map in the active term, so the
 // suspended groups answer no read until a merge has given them that map. Only a substitute may rely on them: the
@@ -195,14 +195,15 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, cluster
 func (s *Service) isInheritedFromPair(
 	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, donors []groupEvidence,
 ) bool {
-	pair := state.ApplyToMap(clusterMap).GetPair(index)
-	move, _ := clusterMap.FindMove(index)
-	if pair.Term == 0 || pair.Suspended.Contains(int(move.Stripe)) || !clusterMap.IsSubstitute(index, s.Self, s.Life) {
+	previous := clusterMap.GetPreviousPrimaries(index)
+	omitted := state.GetOmittedStripes(clusterMap, previous)
+	if state.Phase != suspension.PhaseActive || omitted.Count() != placement.SuspendedStripeCount ||
+		!clusterMap.IsSubstitute(index, s.Self, s.Life) {
 		return false
 	}
 	isInTerm := func(status DonorStatus) bool { return status.Suspension.State == *state }
-	for stripe, group := range clusterMap.GetPreviousPrimaries(index) {
-		if !pair.Suspended.Contains(stripe) &&
+	for stripe, group := range previous {
+		if !omitted.Contains(stripe) &&
 			(state.IsSuspended(clusterMap, group) || donors[group].countDonors(isInTerm) < placement.MinActiveMemberCount) {
 			return false
 		}
