@@ -6,8 +6,19 @@
 
 **Fix.** It closes 1 s after its last need. The 10 s apply only to sites that are suspended again within a minute.
 
-**Remains.** Until east has merged, only west may have a pair's writes, so no protocol can answer for those key ranges. The other key ranges also get no failover then; closing each range by itself would need a state for each. A model tester's campaign met this twice within the 10 s of a flapping region: 34 of 827 and 71 of 997 reads were refused, and no answer was wrong. Gateways that lack different regions still alternate. Letting the first keep its suspension was rejected by reading: the second would then refuse its writes all the time.
+**Second fix.** A model tester's campaign still met this twice within the 10 s of a flapping region: 34 of 827 and 71 of 997 reads were refused. A suspension can now open while the previous one is merging. The sites that have not merged stay in the state as *unmerged*: they vote, count as suspended in a read, and two of them are no pair.
 
-**Tests.** `integration.TestRegionFailsOverSoonAfterTheReturnOfAnother`, `failover.TestOnlyAFlappingRegionStaysSuspendedForLong`. `integration.TestRegionThatFailsBeforeASuspensionHasClosedStopsReads` is expected to fail.
+|Option|Assessment|
+|-|-|
+|A state for each key range|1,024 marks in each installation. Not built: the second set of sites implies which key ranges wait|
+|Open as soon as the second region has failed|By reading: two gateways that each lack another region would overtake each other's merges, and the key ranges of both regions would never be read again|
+|Open after a timeout|The same, once a merge takes longer than the timeout|
+|**Open once 3 members of a returning group report that they lack donors**|Only the nodes' own view ends a merge. They report at the first failed pull, not after the others|
 
-**Cost.** A flapping region, or one gateway without routes to it, causes two failovers instead of one.
+When both regions are suspended, a key range can lack any current donor. A returning group then merges two others, because 3 groups intersect every pair.
+
+**No fix exists** for the key ranges whose pair is in the second region, or for two gateways that each lack another region. [The argument](../../model/README.md#two-outages-in-a-row) is with the models, and both are among the limits. Letting the first gateway keep its suspension would refuse the second's requests all the time, instead of a third of its puts. Relaying that gateway's reads and items through nodes would avoid the choice, but nodes must not see them.
+
+**Tests.** `integration.TestRegionFailsOverSoonAfterTheReturnOfAnother`, `TestRegionThatFailsBeforeASuspensionHasClosedGetsItsFailover`, `failover.TestOnlyAFlappingRegionStaysSuspendedForLong`, `sim.TestOutageBeforeTheMergeOfAnother` and `model/suspension_overlap.pml`.
+
+**Cost.** A flapping region, or one gateway without routes to it, causes two failovers instead of one. The stored state has format 2. The first region stays unmerged for the whole second outage.

@@ -102,7 +102,7 @@ func (c *Coordinator) refreshState(ctx context.Context, path string) {
 	// groups includes a holder of each installed state.
 	isSufficient := func(survey failover.Survey) bool {
 		state := survey.GetWitnessed().State
-		return state.Phase == suspension.PhaseActive && state.GetSuspendedStripes(clusterMap, primaries).Count() ==
+		return state.Phase == suspension.PhaseActive && state.GetOmittedStripes(clusterMap, primaries).Count() ==
 			placement.SuspendedStripeCount && !state.IsSameAs(hint.state.Load()) ||
 			layout.IsWriteQuorum(selectVoters(&layout, func(node placement.NodeID) bool {
 				return survey[node.Group][node.Member] != nil

@@ -13,8 +13,8 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
-// formatVersion is that of the stored register.
-const formatVersion = 1
+// formatVersion is that of the stored register. Version 2 adds [suspension.State.UnmergedSites], and decodes version 1.
+const formatVersion = 2
 
 // Store is the replica of one life of a node. It is safe for concurrent use.
 type Store struct {
@@ -46,8 +46,8 @@ func OpenStore(runtime timing.Runtime, data []byte, save func(data []byte) error
 	stored := storedRegister{formatVersion: formatVersion}
 	if data != nil {
 		err := codec.Decode(data, &stored)
-		if stored.formatVersion != formatVersion {
-			err = fmt.Errorf("format version is %d, expected %d", stored.formatVersion, formatVersion)
+		if stored.formatVersion == 0 || stored.formatVersion > formatVersion {
+			err = fmt.Errorf("format version is %d, expected 1 to %d", stored.formatVersion, formatVersion)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("load the suspension state: %w", err)
@@ -136,4 +136,13 @@ func (s *Store) MarkMerged(mark suspension.MergeMark) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replica.Store(&suspension.Replica{Register: s.GetReplica().Register, Merged: mark})
+}
+
+// MarkBlocked records that the merge of term lacks donors.
+func (s *Store) MarkBlocked(term placement.Term) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next := *s.GetReplica()
+	next.BlockedTerm = term
+	s.replica.Store(&next)
 }

@@ -52,7 +52,15 @@ func TestStoreSyncsEachRegisterOnceAndReopensIt(t *testing.T) {
 	require.Equal(t, suspension.Replica{Register: active}, *reopened.GetReplica(), "a merge belongs to one life")
 	saved[0]++
 	_, err = OpenStore(timing.System, saved, save)
-	require.ErrorContains(t, err, "format version is 2, expected 1")
+	require.ErrorContains(t, err, "format version is 3, expected 1 to 2")
+}
+
+func TestStoreOpensFormat1(t *testing.T) {
+	// These are the format, the promise, the term, the phase and the sites. The other fields are zero.
+	saved := append([]byte{1, 2, 2, byte(suspension.PhaseActive), 0b11}, make([]byte, 2+len(placement.GroupSet{})+placement.MaxSiteCount)...)
+	store, err := OpenStore(timing.System, saved, nil)
+	require.NoError(t, err)
+	require.Equal(t, newRegister(2, suspension.PhaseActive), store.GetReplica().Register)
 }
 
 func TestStoreBelievesTwoMembersOfOneGroup(t *testing.T) {

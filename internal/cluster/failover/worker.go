@@ -141,7 +141,8 @@ func (w *Worker) learnRegister(reported suspension.Register) {
 	}
 	if state := &w.known.State; *state != previous.State {
 		w.Logger.Info("suspension state changed", "term", state.Term>>termRandomBitCount, "phase", state.Phase,
-			"is_armed", state.IsArmed(), "sites", w.Map.Get().ListSiteNames(state.Sites))
+			"is_armed", state.IsArmed(), "sites", w.Map.Get().ListSiteNames(state.Sites),
+			"unmerged_sites", w.Map.Get().ListSiteNames(state.UnmergedSites))
 	}
 }
 
@@ -163,6 +164,13 @@ func (w *Worker) observeGroups(clusterMap *placement.Map, survey Survey) {
 	observed.AreAllGroupsUp = !hasPresentGroup(clusterMap, isDown)
 	observed.IsRequired = hasPresentGroup(clusterMap, func(group placement.GroupID) bool {
 		return survey.countMembers(group, isRequired) >= register.WitnessCount
+	})
+	// With more blocked members than that, the group has no 8 that have merged.
+	state, maxBlockedCount := &w.known.State, placement.GroupSize-placement.WriteMemberCount
+	isBlocked := func(_ placement.NodeID, status *suspension.Status) bool { return status.BlockedTerm == state.Term }
+	observed.IsMergeBlocked = hasPresentGroup(clusterMap, func(group placement.GroupID) bool {
+		return state.GetMergingSites().Contains(clusterMap.GetSite(group)) && !isDown(group) &&
+			survey.countMembers(group, isBlocked) > maxBlockedCount
 	})
 	for site := range clusterMap.Sites {
 		if !w.observed.DownSites.Contains(site) {
@@ -218,10 +226,7 @@ func (w *Worker) runTerm(ctx context.Context, clusterMap *placement.Map) {
 // finishTerm installs state and its successors, until one fails or the term has ended.
 func (w *Worker) finishTerm(ctx context.Context, clusterMap *placement.Map, state suspension.State) {
 	for next, hasSuccessor := state.GetSuccessor(); hasSuccessor; next, hasSuccessor = state.GetSuccessor() {
-		step := &installation{Worker: w, clusterMap: clusterMap, quorum: &state}
-		if state.Phase == suspension.PhaseMerging {
-			step.requiredSites = state.Sites &^ state.AbsentSites
-		}
+		step := &installation{Worker: w, clusterMap: clusterMap, quorum: &state, requiredSites: state.GetMergingSites()}
 		mark := suspension.MergeMark{Term: state.Term, MapVersion: clusterMap.Version}
 		step.isHeld = func(node placement.NodeID, status *suspension.Status) bool {
 			hasMerged := status.MapVersion <= clusterMap.Version &&

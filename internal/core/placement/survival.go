@@ -133,14 +133,15 @@ type Pair struct {
 
 // ActiveSuspension is an estimate of a process, and no part of the cluster map. Votes count only if they confirm it.
 type ActiveSuspension struct {
-	term   Term
-	groups GroupSet
+	term             Term
+	groups, unmerged GroupSet
 }
 
 // WithSuspension returns a copy of m whose layouts have the pairs that the suspension of groups in term leaves.
-func (m *Map) WithSuspension(term Term, groups GroupSet) *Map {
+// The unmerged groups may lack the writes of earlier pairs.
+func (m *Map) WithSuspension(term Term, groups, unmerged GroupSet) *Map {
 	derived := *m
-	derived.Suspension = &ActiveSuspension{term: term, groups: groups}
+	derived.Suspension = &ActiveSuspension{term: term, groups: groups, unmerged: unmerged}
 	return &derived
 }
 
@@ -149,10 +150,22 @@ func (m *Map) GetPair(index RangeIndex) Pair {
 	if m.Suspension == nil || m.IsMovingInto(index, m.Suspension.groups.Contains) {
 		return Pair{}
 	}
-	if stripes := m.Suspension.groups.SelectStripes(m.Ranges[index]); stripes.Count() == SuspendedStripeCount {
+	stripes := SelectOmittedStripes(
+		m.Suspension.groups.SelectStripes(m.Ranges[index]), m.Suspension.unmerged.SelectStripes(m.Ranges[index]))
+	if stripes.Count() == SuspendedStripeCount {
 		return Pair{Term: m.Suspension.term, Suspended: stripes}
 	}
 	return Pair{}
+}
+
+// SelectOmittedStripes returns the stripes that the quorums of a key range omit if they are two.
+//
+// Invariant: a pair includes a group that has the writes of all earlier pairs, and so intersects each of them.
+func SelectOmittedStripes(suspended, unmerged StripeSet) StripeSet {
+	if unmerged.Count() >= StripeCount-SuspendedStripeCount {
+		return 0
+	}
+	return suspended
 }
 
 // IsMovingInto reports whether a key range has an unfinished move to a suspended group from one that is not.

@@ -67,6 +67,8 @@ type MergeMark struct {
 type Replica struct {
 	Register
 	Merged MergeMark
+	// BlockedTerm is the term in which the node has last lacked the donors of a merge, or 0 once it has merged.
+	BlockedTerm placement.Term
 }
 
 // Code implements [codec.Message].
@@ -74,6 +76,7 @@ func (r *Replica) Code(c *codec.Codec) {
 	if r.Register.Code(c); r.Promise != 0 {
 		codec.Uint(c, &r.Merged.Term)
 		codec.Uint(c, &r.Merged.MapVersion)
+		codec.Uint(c, &r.BlockedTerm)
 	}
 }
 

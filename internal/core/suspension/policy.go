@@ -13,6 +13,8 @@ type Observation struct {
 	AreAllGroupsUp bool
 	// IsRequired is true if some worker has recently needed a suspension.
 	IsRequired bool
+	// IsMergeBlocked is true if a group whose merge the state awaits cannot reach the donors of some key range.
+	IsMergeBlocked bool
 }
 
 // IsRequired reports whether some key range has two groups in the failed sites, and they can be suspended.
@@ -24,7 +26,7 @@ func (s *State) IsRequired(clusterMap *placement.Map, observed *Observation) boo
 // PlanTerm returns the first state of a term that should follow s, without its terms, if one should.
 // Any result is safe if s is the highest state of a quorum that has promised that term.
 func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (first State, isNeeded bool) {
-	first = State{Sites: s.Sites, TopologyTerm: s.TopologyTerm, Topology: s.Topology}
+	first = State{Sites: s.Sites, UnmergedSites: s.UnmergedSites, TopologyTerm: s.TopologyTerm, Topology: s.Topology}
 	if next := PlanTopology(clusterMap); s.Sites == 0 && next != s.GetFinalTopology() && observed.AreAllGroupsUp {
 		first.Phase, first.NextTopology = PhaseAnnouncing, next
 		return first, true
@@ -35,10 +37,14 @@ func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (firs
 	isRequired, isOpen := s.IsRequired(clusterMap, observed), s.IsOpen()
 	// Sites that fail within seconds of each other share a term.
 	if sites := s.Sites | observed.DownSites; isRequired && s.Topology.IsTolerable(sites) {
-		first.Phase, first.Sites = PhaseOpening, sites
-		return first, !isOpen || observed.FailedSites&^s.Sites != 0
+		return s.planOpening(sites), !isOpen || observed.FailedSites&^s.Sites != 0
 	}
-	first.Phase, first.AbsentSites = PhaseClosing, s.Sites&observed.AbsentSites
+	// Only an installed closing has ended the pairs of s. A merge that can still finish comes first, because the key
+	// ranges that await it get no pair.
+	if isRequired && s.Phase == PhaseMerging && observed.IsMergeBlocked {
+		return s.planOpening(observed.DownSites), true
+	}
+	first.Phase, first.AbsentSites = PhaseClosing, s.GetSuspendedSites()&observed.AbsentSites
 	switch {
 	case s.Sites == 0,
 		s.Topology.CountMaxStripes(clusterMap, s.Sites&observed.DownSites) >= placement.SuspendedStripeCount:
@@ -51,6 +57,21 @@ func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (firs
 	default:
 		return first, first.AbsentSites&observed.FailedSites&^s.AbsentSites != 0
 	}
+}
+
+func (s *State) planOpening(sites placement.SiteSet) State {
+	return State{
+		Phase: PhaseOpening, Sites: sites, UnmergedSites: s.GetSuspendedSites() &^ sites,
+		TopologyTerm: s.TopologyTerm, Topology: s.Topology,
+	}
+}
+
+// GetMergingSites returns the sites whose merge precedes the successor of s.
+func (s *State) GetMergingSites() placement.SiteSet {
+	if s.Phase != PhaseMerging {
+		return 0
+	}
+	return s.GetSuspendedSites() &^ s.AbsentSites
 }
 
 // SetTerm completes a result of [State.PlanTerm].

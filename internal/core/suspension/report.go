@@ -15,7 +15,7 @@ type Report struct {
 	Region uint8
 	// IsSuspended is true if the sender's group is.
 	IsSuspended bool
-	// SuspendedStripes belongs to the key range of the request. It is zero if there is none.
+	// SuspendedStripes is the result of [State.GetOmittedStripes] for the key range of the request, if there is one.
 	SuspendedStripes placement.StripeSet
 }
 
@@ -50,8 +50,8 @@ func (s *State) CreateRangeReport(
 ) Report {
 	report := s.CreateReport(clusterMap, group)
 	if s.Sites != 0 {
-		report.SuspendedStripes = s.GetSuspendedStripes(clusterMap, clusterMap.Ranges[index])
-		isSuspended := func(group placement.GroupID) bool { return s.IsSuspended(clusterMap, group) }
+		report.SuspendedStripes = s.GetOmittedStripes(clusterMap, clusterMap.Ranges[index])
+		isSuspended := func(group placement.GroupID) bool { return s.Topology.HasGroupIn(clusterMap, group, s.Sites) }
 		if s.Phase == PhaseActive && clusterMap.IsMovingInto(index, isSuspended) {
 			report.Phase = PhaseOpening // The pair of this range gets no vote.
 		}

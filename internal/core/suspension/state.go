@@ -59,7 +59,11 @@ type State struct {
 	Phase Phase
 	// Sites holds the sites whose groups in Topology are suspended.
 	Sites placement.SiteSet
-	// AbsentSites, in [PhaseClosing] and [PhaseMerging], holds those of Sites that do not merge, and stay suspended.
+	// UnmergedSites holds the other sites of earlier suspensions, whose merge the outage of Sites has prevented. Their
+	// groups vote, but may lack the writes of earlier pairs, so two of them are no pair. It is 0 if Sites is.
+	UnmergedSites placement.SiteSet
+	// AbsentSites, in [PhaseClosing] and [PhaseMerging], holds those of Sites and UnmergedSites that do not merge, and
+	// stay suspended.
 	AbsentSites placement.SiteSet
 	// TopologyTerm is the term that set Topology. Both are zero if no suspension can open.
 	TopologyTerm placement.Term
@@ -73,7 +77,18 @@ func (s *State) Code(c *codec.Codec) {
 	if codec.Uint(c, &s.Term); s.Term == 0 {
 		return
 	}
-	codec.Index(c, &s.Phase, phaseCount)
+	// A state without UnmergedSites has the encoding of format 1, and any other adds phaseCount to its phase.
+	tag := s.Phase
+	if s.UnmergedSites != 0 {
+		tag += phaseCount
+	}
+	if codec.Index(c, &tag, 2*phaseCount); s.Phase != tag%phaseCount {
+		s.Phase = tag % phaseCount // Only a decoding writes to s.
+	}
+	if tag >= phaseCount {
+		codec.Uint(c, &s.UnmergedSites)
+		c.Require(s.UnmergedSites != 0)
+	}
 	codec.Uint(c, &s.Sites)
 	codec.Uint(c, &s.AbsentSites)
 	codec.Uint(c, &s.TopologyTerm)
@@ -86,7 +101,8 @@ func (s *State) Code(c *codec.Codec) {
 func (s *State) IsAbove(other *State) bool {
 	// Two workers choose equal terms with negligible probability. Their nodes still converge.
 	return cmp.Or(cmp.Compare(s.Term, other.Term), cmp.Compare(s.Phase, other.Phase),
-		cmp.Compare(s.Sites, other.Sites), cmp.Compare(s.AbsentSites, other.AbsentSites)) > 0
+		cmp.Compare(s.Sites, other.Sites), cmp.Compare(s.AbsentSites, other.AbsentSites),
+		cmp.Compare(s.UnmergedSites, other.UnmergedSites)) > 0
 }
 
 // IsSameAs reports whether other, which may be nil, equals s.
@@ -109,7 +125,7 @@ func (s *State) GetSuccessor() (next State, hasSuccessor bool) {
 		next = State{Phase: PhaseArming, Topology: s.NextTopology}
 		next.SetTerm(s.Term)
 	default:
-		next.Phase, next.Sites, next.AbsentSites = PhaseClosed, s.AbsentSites, 0
+		next.Phase, next.Sites, next.UnmergedSites, next.AbsentSites = PhaseClosed, s.AbsentSites, 0, 0
 	}
 	return next, true
 }
@@ -122,21 +138,29 @@ func (s *State) GetFinalTopology() Topology {
 	return s.Topology
 }
 
-// IsSuspended reports whether group may lack acknowledged writes of a pair.
+// GetSuspendedSites returns the sites that may lack acknowledged writes of a pair.
+//
+// Invariant: every other group of a key range has each write of its pairs. A site leaves this set only by a merge.
+func (s *State) GetSuspendedSites() placement.SiteSet { return s.Sites | s.UnmergedSites }
+
+// IsSuspended reports whether group is in [State.GetSuspendedSites].
 func (s *State) IsSuspended(clusterMap *placement.Map, group placement.GroupID) bool {
-	return s.Topology.Groups.Contains(group) && s.Sites.Contains(clusterMap.GetSite(group))
+	return s.Topology.HasGroupIn(clusterMap, group, s.GetSuspendedSites())
 }
 
 // GetSuspendedStripes returns the stripes whose element of primaries is suspended.
 func (s *State) GetSuspendedStripes(
 	clusterMap *placement.Map, primaries [placement.StripeCount]placement.GroupID,
-) (stripes placement.StripeSet) {
-	for stripe, group := range primaries {
-		if s.IsSuspended(clusterMap, group) {
-			stripes |= 1 << stripe
-		}
-	}
-	return stripes
+) placement.StripeSet {
+	return s.Topology.selectStripes(clusterMap, primaries, s.GetSuspendedSites())
+}
+
+// GetOmittedStripes returns the result of [placement.SelectOmittedStripes] for primaries.
+func (s *State) GetOmittedStripes(
+	clusterMap *placement.Map, primaries [placement.StripeCount]placement.GroupID,
+) placement.StripeSet {
+	return placement.SelectOmittedStripes(s.Topology.selectStripes(clusterMap, primaries, s.Sites),
+		s.Topology.selectStripes(clusterMap, primaries, s.UnmergedSites))
 }
 
 // ApplyToMap returns clusterMap with the pairs of s.
@@ -144,7 +168,8 @@ func (s *State) ApplyToMap(clusterMap *placement.Map) *placement.Map {
 	if s.Phase != PhaseActive {
 		return clusterMap
 	}
-	return clusterMap.WithSuspension(s.Term, s.Topology.SelectGroups(clusterMap, s.Sites))
+	return clusterMap.WithSuspension(s.Term, s.Topology.SelectGroups(clusterMap, s.Sites),
+		s.Topology.SelectGroups(clusterMap, s.UnmergedSites))
 }
 
 // Topology holds the groups that install states, and the regions of their sites. It does not follow the cluster
@@ -226,10 +251,26 @@ func (t *Topology) IsInMap(clusterMap *placement.Map) bool {
 	return t.SelectGroups(clusterMap, t.GetSites()) == t.Groups
 }
 
+// HasGroupIn reports whether group is one of t, and clusterMap has it in sites.
+func (t *Topology) HasGroupIn(clusterMap *placement.Map, group placement.GroupID, sites placement.SiteSet) bool {
+	return t.Groups.Contains(group) && sites.Contains(clusterMap.GetSite(group))
+}
+
+func (t *Topology) selectStripes(
+	clusterMap *placement.Map, primaries [placement.StripeCount]placement.GroupID, sites placement.SiteSet,
+) (stripes placement.StripeSet) {
+	for stripe, group := range primaries {
+		if t.HasGroupIn(clusterMap, group, sites) {
+			stripes |= 1 << stripe
+		}
+	}
+	return stripes
+}
+
 // SelectGroups returns the groups of t that clusterMap has in sites.
 func (t *Topology) SelectGroups(clusterMap *placement.Map, sites placement.SiteSet) (groups placement.GroupSet) {
 	for group := range placement.GroupID(len(clusterMap.Groups)) {
-		if t.Groups.Contains(group) && sites.Contains(clusterMap.GetSite(group)) {
+		if t.HasGroupIn(clusterMap, group, sites) {
 			groups.AddGroup(group)
 		}
 	}

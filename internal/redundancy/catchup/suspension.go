@@ -5,17 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
 
-const (
-	// restoredSiteCount sites may have been rolled back while no group of theirs has caught up.
-	restoredSiteCount = 2
-	pairGroupCount    = placement.StripeCount - placement.SuspendedStripeCount
-)
+// restoredSiteCount sites may have been rolled back while no group of theirs has caught up.
+const restoredSiteCount = 2
 
 var errStateChanged = errors.New("a donor knows a later suspension state")
 
@@ -95,15 +93,10 @@ func isRestoredByPartner(
 	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, group placement.GroupID,
 	evidence []groupEvidence,
 ) bool {
-	_, isMoving := clusterMap.FindMove(index)
-	if state.Phase != suspension.PhaseActive || isMoving {
+	partner, hasPartner := findPartner(clusterMap, state, index, group)
+	if !hasPartner {
 		return false
 	}
-	partners := listUnsuspended(clusterMap, state, index)
-	if len(partners) != pairGroupCount || !slices.Contains(partners, group) {
-		return false
-	}
-	partner := partners[1-slices.Index(partners, group)]
 	return evidence[partner].countDonors(func(status DonorStatus) bool {
 		merged := status.Suspension.Merged
 		return status.IsReady && isCompleteAndDurable(status) && status.Suspension.State == *state &&
@@ -111,13 +104,23 @@ func isRestoredByPartner(
 	}) >= placement.MinActiveMemberCount
 }
 
-func listUnsuspended(
-	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex,
-) []placement.GroupID {
+// findPartner returns the other group of the active pair of a key range, if group is one of that pair. No group
+// recovers from its partner during a move.
+func findPartner(
+	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, group placement.GroupID,
+) (partner placement.GroupID, hasPartner bool) {
 	primaries := clusterMap.Ranges[index]
-	return slices.DeleteFunc(primaries[:], func(group placement.GroupID) bool {
-		return state.IsSuspended(clusterMap, group)
-	})
+	omitted, ownStripe := state.GetOmittedStripes(clusterMap, primaries), slices.Index(primaries[:], group)
+	if _, isMoving := clusterMap.FindMove(index); state.Phase != suspension.PhaseActive || isMoving ||
+		omitted.Count() != placement.SuspendedStripeCount || ownStripe < 0 || omitted.Contains(ownStripe) {
+		return 0, false
+	}
+	for stripe, other := range primaries {
+		if stripe != ownStripe && !omitted.Contains(stripe) {
+			partner = other
+		}
+	}
+	return partner, true
 }
 
 // createMergeMark returns the mark of a merge under clusterMap. That of a pair omits the key ranges that are moving,
@@ -139,24 +142,19 @@ func (s *Service) AttemptSuspensionMerge(ctx context.Context) error {
 	if state.Sites == 0 || own.Merged == mark || !s.Replica.IsReady() || !clusterMap.HasGroup(s.Self.Group) {
 		return nil
 	}
-	isReturning := state.IsSuspended(clusterMap, s.Self.Group)
-	if isReturning && state.Phase != suspension.PhaseMerging || !isReturning && state.Phase != suspension.PhaseActive {
+	isReturning := state.Phase == suspension.PhaseMerging && state.IsSuspended(clusterMap, s.Self.Group)
+	if !isReturning && (state.Phase != suspension.PhaseActive || state.Topology.HasGroupIn(clusterMap, s.Self.Group, state.Sites)) {
 		return nil
 	}
-	ranges, shared := s.listMergedRanges(clusterMap, state)
-	isMerged := make([]bool, len(shared))
-	s.RunAll(len(shared), func(index int) {
-		if source := (partner{group: placement.GroupID(index), ranges: shared[index]}); len(source.ranges) > 0 {
-			isMerged[index] = s.pullFencedVoters(ctx, clusterMap, state, source)
+	var merges []rangeMerge
+	var ranges []placement.RangeIndex
+	for _, index := range s.allRanges {
+		if merge, isNeeded := planRangeMerge(clusterMap, state, index, s.Self.Group); isNeeded {
+			merges, ranges = append(merges, merge), append(ranges, index)
 		}
-	})
-	for _, index := range ranges {
-		if !slices.ContainsFunc(listUnsuspended(clusterMap, state, index), func(group placement.GroupID) bool {
-			return isMerged[group] && slices.Contains(shared[group], index)
-		}) {
-			return fmt.Errorf("too few members of the groups %v of key range %d answer in the present suspension",
-				listUnsuspended(clusterMap, state, index), index)
-		}
+	}
+	if err := s.runMerges(ctx, clusterMap, state, merges); err != nil {
+		return err
 	}
 	if isReturning {
 		// A pair may have promised a higher ballot, so that an earlier vote must not complete a later pair's quorum.
@@ -170,27 +168,69 @@ func (s *Service) AttemptSuspensionMerge(ctx context.Context) error {
 	return nil
 }
 
-// listMergedRanges returns the key ranges that this group must merge, and those that each other group can donate.
-func (s *Service) listMergedRanges(
-	clusterMap *placement.Map, state *suspension.State,
-) (ranges []placement.RangeIndex, shared [][]placement.RangeIndex) {
-	shared = make([][]placement.RangeIndex, len(clusterMap.Groups))
-	for _, index := range s.allRanges {
-		donors := listUnsuspended(clusterMap, state, index)
-		_, isMoving := clusterMap.FindMove(index)
-		// No group recovers from its partner during a move.
-		if !slices.Contains(clusterMap.Ranges[index][:], s.Self.Group) ||
-			state.Phase == suspension.PhaseActive && (isMoving || len(donors) != pairGroupCount) {
-			continue
+// rangeMerge is complete once neededCount of donors are merged.
+type rangeMerge struct {
+	index       placement.RangeIndex
+	donors      []placement.GroupID
+	neededCount int
+}
+
+// planRangeMerge returns the merge of a key range by group in an active or merging state.
+//
+// Invariant: a returning group and its donors have each write of a pair. One group that is not suspended has them
+// all, and so do any 3 groups.
+func planRangeMerge(
+	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, group placement.GroupID,
+) (merge rangeMerge, isNeeded bool) {
+	if state.Phase == suspension.PhaseActive {
+		partner, hasPartner := findPartner(clusterMap, state, index, group)
+		if merge = (rangeMerge{index: index, neededCount: 1}); hasPartner && !clusterMap.IsRemoved(partner) {
+			merge.donors = []placement.GroupID{partner}
 		}
-		ranges = append(ranges, index)
-		for _, group := range donors {
-			if group != s.Self.Group && !clusterMap.IsRemoved(group) && !isMovingTo(clusterMap, index, group) {
-				shared[group] = append(shared[group], index)
-			}
+		return merge, hasPartner
+	}
+	primaries := clusterMap.Ranges[index]
+	if !slices.Contains(primaries[:], group) {
+		return merge, false
+	}
+	voters := slices.DeleteFunc(primaries[:], func(other placement.GroupID) bool {
+		return other == group || clusterMap.IsRemoved(other) || isMovingTo(clusterMap, index, other)
+	})
+	current := slices.DeleteFunc(slices.Clone(voters), func(other placement.GroupID) bool { return state.IsSuspended(clusterMap, other) })
+	if len(current) > 0 {
+		return rangeMerge{index: index, donors: current, neededCount: 1}, true
+	}
+	return rangeMerge{index: index, donors: voters, neededCount: placement.WriteGroupCount - 1}, true
+}
+
+// runMerges pulls from all donors at once. It marks the node as blocked as soon as one of merges cannot complete,
+// because the other pulls can take minutes, for which the failover of those donors would wait.
+func (s *Service) runMerges(ctx context.Context, clusterMap *placement.Map, state *suspension.State, merges []rangeMerge) error {
+	shared := make([][]placement.RangeIndex, len(clusterMap.Groups))
+	for _, merge := range merges {
+		for _, group := range merge.donors {
+			shared[group] = append(shared[group], merge.index)
 		}
 	}
-	return ranges, shared
+	hasFailed := make([]atomic.Bool, len(shared))
+	checkDonors := func() error {
+		for _, merge := range merges {
+			remaining := slices.DeleteFunc(slices.Clone(merge.donors), func(group placement.GroupID) bool { return hasFailed[group].Load() })
+			if len(remaining) < merge.neededCount {
+				s.Suspensions.MarkBlocked(state.Term)
+				return fmt.Errorf("too few members of the groups %v of key range %d answer in the present suspension", merge.donors, merge.index)
+			}
+		}
+		return nil
+	}
+	s.RunAll(len(shared), func(index int) {
+		source := partner{group: placement.GroupID(index), ranges: shared[index]}
+		if len(source.ranges) > 0 && !s.pullFencedVoters(ctx, clusterMap, state, source) {
+			hasFailed[index].Store(true)
+			_ = checkDonors() // The last call returns the error.
+		}
+	})
+	return checkDonors()
 }
 
 // pullFencedVoters reports whether it has merged 8 voters of source that had reached the term of state at one instant.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // newSuspensionFixture returns 3 regions of 2 groups, of which the first two are suspended. Key range 0 has the
@@ -185,4 +186,31 @@ func TestInheritanceNeedsThePartnerOfTheTarget(t *testing.T) {
 	require.False(t, isMissing(placement.VoterSet{0, all, all, all}))
 	clusterMap.Groups[3].State = placement.GroupRemoved
 	require.False(t, isMissing(placement.VoterSet{all, all, all, 0}))
+}
+
+func TestReturningGroupMergesTwoOthersUnlessOneIsCurrent(t *testing.T) {
+	clusterMap, state := newSuspensionFixture(t)
+	state.Phase = suspension.PhaseMerging
+	for unmerged, expected := range map[placement.SiteSet]rangeMerge{
+		0:      {donors: []placement.GroupID{2, 3}, neededCount: 1},
+		0b0100: {donors: []placement.GroupID{3}, neededCount: 1},
+		0b1100: {donors: []placement.GroupID{1, 2, 3}, neededCount: 2},
+	} {
+		state.UnmergedSites = unmerged
+		merge, isNeeded := planRangeMerge(clusterMap, state, 0, 0)
+		require.True(t, isNeeded)
+		require.Equal(t, expected, merge)
+	}
+}
+
+func TestRecoveryWaitsBesideTwoGroupsWithFullDisks(t *testing.T) {
+	clusterMap, _ := newSuspensionFixture(t)
+	evidence := createGroupEvidence("rccc", suspension.Replica{})
+	for _, group := range []placement.GroupID{2, 3} {
+		for member := range placement.SpareCount + 1 {
+			evidence[group].statuses[member].HasVolatileGenerations = true
+		}
+	}
+	gap := findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0, evidence)
+	knownbugtest.ExpectSymptom(t, "restarted-sites-wait-for-a-down-site", !gap.IsZero(), "beside 3 current groups, the gap is %+v", gap)
 }

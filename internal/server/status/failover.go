@@ -56,7 +56,7 @@ func (r *Report) describeFailover() Failover {
 	failover := Failover{
 		SurvivalGoal: r.clusterMap.GetSurvivalGoal(), Description: r.clusterMap.DescribeSurvivalGoal(),
 		IsArmed:        state.IsArmed() && !state.Phase.ChangesTopology(),
-		SuspendedSites: append([]string{}, r.clusterMap.ListSiteNames(state.Sites)...),
+		SuspendedSites: append([]string{}, r.clusterMap.ListSiteNames(state.GetSuspendedSites())...),
 	}
 	if state.Sites != 0 {
 		failover.Phase = state.Phase.String()
@@ -67,11 +67,11 @@ func (r *Report) describeFailover() Failover {
 func (r *Report) listFailoverProblems() (problems []Problem) {
 	const gatewayAction = "Wait, with a gateway that has all rights:"
 	state := r.getSuspensionState()
-	if state.Sites != 0 {
+	if sites := state.GetSuspendedSites(); sites != 0 {
 		problems = append(problems, Problem{
-			State: StateDegraded, Text: formatQuantity(state.Sites.Count(), "site") + " suspended",
+			State: StateDegraded, Text: formatQuantity(sites.Count(), "site") + " suspended",
 			Details: []string{fmt.Sprintf("%s: the suspension is in the phase %s, and ends once they serve and have "+
-				"merged the writes that they missed", strings.Join(r.clusterMap.ListSiteNames(state.Sites), ", "),
+				"merged the writes that they missed", strings.Join(r.clusterMap.ListSiteNames(sites), ", "),
 				state.Phase)},
 			Action: gatewayAction, Command: waitCommand, lowersAvailability: true,
 		})

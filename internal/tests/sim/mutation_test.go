@@ -131,6 +131,9 @@ var mutations = []struct {
 	{"region: close without the merge", []replacement{
 		{"cluster/failover/worker.go", "status.Merged == mark ||", "mark.Term != 0 ||"},
 	}, errStaleQuorum},
+	{"overlap: forget the unmerged sites", []replacement{
+		{"core/suspension/policy.go", "s.GetSuspendedSites() &^ sites,", "0,"},
+	}, errStaleQuorum},
 	{"region: recover from any partner", []replacement{
 		{"redundancy/catchup/evidence.go", "if isRestoredByPartner(", "if state.Sites != 0 || isRestoredByPartner("},
 	}, errStaleQuorum},
@@ -226,8 +229,9 @@ func planSearch(name string, expected error) (arguments []string, failurePattern
 	scenario, _, _ := strings.Cut(name, ":")
 	firstSeed := map[string]int{
 		"rollback": firstRollbackSeed, "map change": firstMoveSeed, "soft delete": firstDeletionSeed, "liar": firstLiarSeed,
-		"region": firstRegionSeed, "substitute": firstSubstituteSeed, "lost notice": firstHistoryLiarSeed + firstLostNoticeSeed,
-		"history": firstHistorySeed, "lost write": firstLostWriteSeed, "lost commit": firstLostCommitSeed,
+		"region": firstRegionSeed, "substitute": firstSubstituteSeed, "overlap": firstOverlapSeed,
+		"lost notice": firstHistoryLiarSeed + firstLostNoticeSeed,
+		"history":     firstHistorySeed, "lost write": firstLostWriteSeed, "lost commit": firstLostCommitSeed,
 	}[scenario]
 	seeds := fmt.Sprintf("%d:%d", firstSeed, firstSeed+maxSearchSeedCount)
 	return []string{"-run", "^TestSeeds$", ".", "-seeds", seeds, "-max-failures", "1", "-class", expected.Error()},

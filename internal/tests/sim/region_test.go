@@ -34,6 +34,7 @@ const (
 	counterRegionFaults     counter = "outages of a region or two sites"
 	counterPairCommits      counter = "commits of a pair"
 	counterSuspensions      counter = "suspensions with a commit of a pair"
+	counterUnmergedCommits  counter = "commits of a pair beside unmerged sites"
 	counterPairSiteRestarts counter = "lost sites during a suspension"
 )
 
@@ -117,6 +118,10 @@ func (w *world) scheduleRegionFaults() {
 	if w.hasOutagesDuringInheritance() {
 		return
 	}
+	if w.hasOverlappingSuspensions() {
+		w.scheduleOverlappingOutages()
+		return
+	}
 	for startAt := w.drawDuration(500 * time.Millisecond); w.now+startAt < w.faultPeriod; {
 		duration := min(time.Second+w.drawDuration(5*time.Second), w.faultPeriod+time.Second-w.now-startAt)
 		w.scheduleEvent(startAt, func() { w.failTwoSites(duration) })
@@ -172,6 +177,9 @@ func (w *world) countPairCommit(path *pathRecord) {
 	state := w.getHighestState()
 	if state.ApplyToMap(w.clusterMap).GetPair(path.key.GetRange()).Term == 0 {
 		return
+	}
+	if state.UnmergedSites != 0 {
+		w.counters[counterUnmergedCommits]++
 	}
 	if w.counters[counterPairCommits]++; w.lastActiveTerm != state.Term {
 		w.lastActiveTerm = state.Term

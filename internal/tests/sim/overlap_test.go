@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	// In the last overlapSeedCount scenarios from firstRegionSeed, and in as many with moves, each outage begins at the
+	// end of the previous one, and hits the other two groups of the first path.
+	overlapSeedCount     = 10_000
+	firstOverlapSeed     = firstRegionSeed + regionSeedCount - overlapSeedCount
+	firstOverlapMoveSeed = firstRegionMoveSeed + regionSeedCount/2
+)
+
+func TestOutageBeforeTheMergeOfAnother(t *testing.T) {
+	t.Parallel()
+	checkSeeds(t, firstOverlapSeed, 6, counterUnmergedCommits)
+	checkSeeds(t, firstOverlapMoveSeed, 2, counterInheritances)
+}
+
+func (o *runOptions) hasOverlappingSuspensions() bool {
+	scenario := o.getScenario()
+	return scenario >= firstOverlapSeed && scenario < firstOverlapSeed+overlapSeedCount ||
+		scenario >= firstOverlapMoveSeed && scenario < firstOverlapMoveSeed+overlapSeedCount
+}
+
+func (w *world) scheduleOverlappingOutages() {
+	groups := w.clusterMap.GetPrimaries(w.paths[0].key)
+	w.random.Shuffle(len(groups), func(a, b int) { groups[a], groups[b] = groups[b], groups[a] })
+	for startAt := w.drawDuration(500 * time.Millisecond); w.now+startAt < w.faultPeriod; {
+		duration := min(2*time.Second+w.drawDuration(4*time.Second), w.faultPeriod+time.Second-w.now-startAt)
+		first, second := groups[0], groups[1]
+		w.scheduleEvent(startAt, func() {
+			w.counters[counterRegionFaults]++
+			w.isolateSites(first, second, duration)
+		})
+		groups[0], groups[1], groups[2], groups[3] = groups[2], groups[3], first, second
+		startAt += duration + w.drawLogDuration(time.Millisecond, 500*time.Millisecond)
+	}
+}
