@@ -47,6 +47,10 @@ func listSuspensionPhases(clusterMap *placement.Map) []suspensionPhase {
 		phases = append(phases, suspensionPhase{state.Phase.String(), state, state, hasPairWrites},
 			suspensionPhase{state.Phase.String() + ", unknown inside", state, armed, hasPairWrites})
 	}
+	// The sites 1 and 4 are a region too.
+	overlapping := createState(4, suspension.PhaseActive, suspendedRegion)
+	overlapping.UnmergedSites = 0b010010
+	phases = append(phases, suspensionPhase{"active beside an unmerged region", overlapping, overlapping, true})
 	closed := createState(3, suspension.PhaseClosed, 1)
 	return append(phases, suspensionPhase{name: "closed without site 0", highest: closed, inside: closed})
 }
@@ -157,11 +161,17 @@ func (c *rangeCase) losesWrite(lost placement.SiteSet) bool {
 			lacking = lacking.Add(int(c.clusterMap.Ranges[0][c.clusterMap.Moves[0].Stripe]))
 		}
 		if (sites&lacking).Count() >= placement.WriteGroupCount ||
-			c.hasPairWrites && sites&suspendedRegion == suspendedRegion && sites&^suspendedRegion&^lacking == 0 {
+			c.hasPairWrites && isLostPair(sites, c.highest.UnmergedSites, lacking) ||
+			c.hasPairWrites && sites&^suspendedRegion != c.highest.UnmergedSites && isLostPair(sites, suspendedRegion, lacking) {
 			return true
 		}
 	}
 	return false
+}
+
+// isLostPair reports whether the suspension of region leaves sites a pair, and lacking includes that.
+func isLostPair(sites, region, lacking placement.SiteSet) bool {
+	return region != 0 && sites&region == region && sites&^region&^lacking == 0
 }
 
 // canSurvivorsRead reports whether the survivors are a read quorum of each set of voting groups that has a lost one.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -100,8 +102,7 @@ func TestTwoRestartedSitesWaitForASiteThatIsDown(t *testing.T) {
 		c.startNodes(restarted...)
 		c.waitForRemedy("`sharevault node force-recovery --without-group 2`", 0, 1)
 		_, err := c.openClient("").Get(t.Context(), secrets.listPaths()[0])
-		knownbugtest.ExpectSymptom(t, "restarted-sites-wait-for-a-down-site", errors.Is(err, client.ErrUnavailable),
-			"with 12 intact shares on running nodes, Get returned the error %v", err)
+		require.ErrorIs(t, err, client.ErrUnavailable, "the restarted disks may be snapshots from before a delete")
 
 		c.startNodes(listSiteNodes(2)...)
 		c.verifySecrets(c.client, secrets)
