@@ -49,7 +49,7 @@ The dealer still restores up to 7 items itself. That takes 3 terms, and the old 
 
 A renewal that hands off one stripe has 504 terms instead of 168. Its CPU time fell all the same, from 14.0 to 11.3 ms for the dealer and all nodes, because nodes now keep their pairwise keys. That is one run of 100 refreshes for each, in one process on a loaded machine.
 
-An operator may not read, so it must show each node's signature of its key, and name only primary groups. Alone it learns nothing, and with one node at most a stripe and an item. With a new holder and a second node that poses as a helper, it obtains the secret. A check of the helpers against the record would not prevent that, because an operator runs ballots and signs the map. It can also create a token, but that leaves access records.
+An operator may not read, so it must show each node's signature of its key, and name only primary groups. Alone it learns nothing, and with one node at most a stripe and an item. With a new holder and a second node that poses as a helper, it obtains the secret. A check of the helpers against the record would not prevent that, because an operator runs ballots and signs the map. It can also create a token, but that leaves access records. [A later rule](bugs/false-history-gives-site-two-stripes.md) ended that without the record.
 
 Deleted: the omission of a stripe, the detour of cycles through a fifth site with its changes of the map, and the dealer's own computation of a stripe. The refresh in place before a move stays, with its wait for the rebuild. It is cheaper, and works while a primary group is still removed.
 

@@ -2,8 +2,21 @@
 
 **Found by** a model, in the manual, which stated it as a limit.
 
-**Symptom.** A false [history of sites](../../docs/reference/map-changes.md#items) from a client that may write the path lets a move give one site 8 shares. An operator who controls a target and a spare of a [rebuild](../../docs/reference/rebuild.md) obtains that spare's stripe, and with a member of a primary group and any second node obtains the secret through a [refresh](../refresh-relocation.md#what-it-costs).
+**Symptom.** A false [history of sites](../../docs/reference/map-changes.md#items) from a client that may write the path lets a move give one site 8 shares. An operator who controls a target and a spare of a [rebuild](../../docs/reference/rebuild.md) obtains that spare's stripe.
 
 **Cause.** No node knows where a writer has sent items, and a helper trusts the order about spares. [Nodes cannot falsify the history](k33-site-history.md).
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**Fixed: the padded terms of a refresh.** An operator with a member of a primary group and any second node obtained the secret. The second node posed as the helper for any item, so the first learned a sum of its own item and that one. A spare as the new holder also received a whole stripe.
+
+|Option|Assessment, by reading|
+|-|-|
+|Check the helpers against the record|An operator runs ballots, and so writes the record|
+|Let only gateways move stripes by a refresh|`rebalance` would need a gateway, and a new kind of delegated task|
+|Helpers derive the deltas, so that no dealer knows them|It also covers a false map, but sums over different helpers must then agree on each delta. A new protocol|
+|**Only homes take part, and two helpers of a group confirm its stripe**|It needs no record and no message. Chosen|
+
+A term is computed only for the item that its helper has, and the sum is random without it. One honest member therefore refutes a false stripe, and a home's position fixes its slot. Each colluding node obtains one further item for each map that an operator signs.
+
+It costs availability: an operator's move by a refresh waits while a new home is dead, as a rebuild does, and uses no item of a spare. `refresh.TestOperatorWithTwoNodesObtainsNoItemOfAnotherNode` and `TestOperatorMovesAStripeWithAnItemOnASpare` fail without the change. `model/relocation_claims.pml` enumerates the claims.
+
+**State.** The history and the rebuild are not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.

@@ -48,7 +48,7 @@ func TestHelperPadsForAnOperatorOnlyWithTheSignedKeyOfTheNewHolder(t *testing.T)
 		"has the signature of": func(sums *sumSet, target *participant) {
 			target.publicKey, target.signature = sums.participants[0].publicKey, sums.participants[0].signature
 		},
-		"neither the home nor a spare": func(sums *sumSet, _ *participant) { sums.specs[0].Target.Node = c.layout.GetNode(3, 0) },
+		"is not the home of slot": func(sums *sumSet, _ *participant) { sums.specs[0].Target.Node = c.layout.GetNode(3, 0) },
 	} {
 		c.dealer.Call = func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 			assert.NotEqual(t, protocol.TypeRefreshDeal, request.GetType())

@@ -39,7 +39,7 @@ func (d *Dealer) collectPaddedSums(ctx context.Context, path string, s *survey, 
 	if _, err := io.ReadFull(d.Random, nonce[:]); err != nil {
 		return fmt.Errorf("read the random source: %w", err)
 	}
-	specs, err := s.planPaddedSums(slots, nonce)
+	specs, err := s.planPaddedSums(slots, nonce, d.NeedsSignedKeys)
 	if err != nil {
 		return err
 	}
@@ -87,11 +87,12 @@ func (r *relocation) collectBatch(ctx context.Context, d *Dealer, s *survey, spe
 	return nil
 }
 
-// planPaddedSums returns the sums of each of slots, for its node of s.holders.
-func (s *survey) planPaddedSums(slots stripeSlots, nonce [16]byte) (specs []sharing.RelocationSpec, err error) {
+// planPaddedSums returns the sums of each of slots, for its node of s.holders. With needsHomes, they satisfy
+// [checkClaims].
+func (s *survey) planPaddedSums(slots stripeSlots, nonce [16]byte, needsHomes bool) (specs []sharing.RelocationSpec, err error) {
 	for stripe := range slots {
 		for slot := range slots[stripe].All() {
-			sums := selectSums(s.listSlotsOfOthers(s.holders[stripe][slot]), stripe, slot)
+			sums := selectSums(s.listHelperSlots(s.holders[stripe][slot], needsHomes), stripe, slot)
 			if sums == nil {
 				return nil, fmt.Errorf("%w, and the other items are too few to verify slot %d", s.newMissingItemError(stripe), slot)
 			}
@@ -105,6 +106,11 @@ func (s *survey) planPaddedSums(slots stripeSlots, nonce [16]byte) (specs []shar
 						spec.Helpers = append(spec.Helpers, sharing.Holder{Node: s.sources[source][helper], Stripe: source, Slot: helper})
 					}
 				}
+				if needsHomes {
+					if err := checkClaims(s.layout.Key, s.layout.Primaries, &spec); err != nil {
+						return nil, fmt.Errorf("%w: an operator's move needs the homes of its items; restart or replace them: %w", ErrUnavailable, err)
+					}
+				}
 				specs = append(specs, spec)
 			}
 		}
@@ -112,12 +118,12 @@ func (s *survey) planPaddedSums(slots stripeSlots, nonce [16]byte) (specs []shar
 	return specs, nil
 }
 
-// listSlotsOfOthers returns s.found without the item of node.
-func (s *survey) listSlotsOfOthers(node placement.NodeID) stripeSlots {
+// listHelperSlots returns s.found without the item of target, and with needsHomes without those of spares.
+func (s *survey) listHelperSlots(target placement.NodeID, needsHomes bool) stripeSlots {
 	found := s.found
 	for stripe := range found {
 		for slot := range s.found[stripe].All() {
-			if s.sources[stripe][slot] == node {
+			if node := s.sources[stripe][slot]; node == target || needsHomes && !isHome(s.layout.Key, sharing.Holder{Node: node, Slot: slot}) {
 				found[stripe] = found[stripe].Remove(slot)
 			}
 		}

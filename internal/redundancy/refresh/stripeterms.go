@@ -127,14 +127,12 @@ func (h *Holder) describeKey(isSigned bool) (*StripeTermsReply, error) {
 	return &StripeTermsReply{self: self}, nil
 }
 
-// verifyParticipants requires that each key is that of its node, and that the signed map gives each target its stripe.
+// verifyParticipants requires that each key is that of its node, and that [checkClaims] permits each sum.
 func (h *Holder) verifyParticipants(key placement.KeyID, sums *sumSet) error {
 	primaries, authority := h.Replica.Map.Get().GetPrimaries(key), h.GetKeyAuthority()
-	for _, spec := range sums.specs {
-		target := spec.Target
-		position := placement.GetPositions(key, target.Node.Group).FindPosition(target.Node.Member)
-		if target.Node.Group != primaries[target.Stripe] || position < placement.SlotsPerStripe && position != int(target.Slot) {
-			return fmt.Errorf("node %v is neither the home nor a spare of slot %d of stripe %d", target.Node, target.Slot, target.Stripe)
+	for index := range sums.specs {
+		if err := checkClaims(key, primaries, &sums.specs[index]); err != nil {
+			return err
 		}
 	}
 	for index := range sums.participants {
