@@ -17,6 +17,8 @@
 
 When both regions are suspended, a key range can lack any current donor. A returning group then merges two others, because 3 groups intersect every pair.
 
+My first version let two unmerged groups inform a ballot beside [abstainers](../abstention.md), because a vote named only the stripes that its pair omits. I saw it by reading; `register.TestUnmergedGroupsAloneInformNoBallot` has the case.
+
 **No fix exists** for the key ranges whose pair is in the second region, or for two gateways that each lack another region. [The argument](../../model/README.md#two-outages-in-a-row) is with the models, and both are among the limits. Letting the first gateway keep its suspension would refuse the second's requests all the time, instead of a third of its puts. Relaying that gateway's reads and items through nodes would avoid the choice, but nodes must not see them.
 
 **Tests.** `integration.TestRegionFailsOverSoonAfterTheReturnOfAnother`, `TestRegionThatFailsBeforeASuspensionHasClosedGetsItsFailover`, `failover.TestOnlyAFlappingRegionStaysSuspendedForLong`, `sim.TestOutageBeforeTheMergeOfAnother` and `model/suspension_overlap.pml`.

@@ -58,3 +58,19 @@ func TestBallotWithAbstainersAdoptsTheProposalOfAWriteQuorum(t *testing.T) {
 		}
 	}
 }
+
+// The groups 0 and 1 may lack a write of their former pair, in which the group 2 abstains.
+func TestUnmergedGroupsAloneInformNoBallot(t *testing.T) {
+	for unmerged, isExpectedInformed := range map[placement.StripeSet]bool{0b01: true, 0b11: false} {
+		layout := &placement.Layout{Primaries: [placement.StripeCount]placement.GroupID{0, 1, 2, 3}}
+		promises := round{layout: layout}
+		for group := range placement.GroupID(placement.WriteGroupCount) {
+			for member := range placement.AllMembers.All() {
+				vote := &Vote{IsReady: true, IsGranted: true, IsAbstention: group == 2}
+				vote.Role.Suspension.UnmergedStripes = unmerged
+				promises.handleVote(placement.NodeID{Group: group, Member: member}, vote)
+			}
+		}
+		require.Equal(t, isExpectedInformed, promises.hasInformedQuorum(promises.granted), unmerged)
+	}
+}

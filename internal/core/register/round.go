@@ -126,7 +126,7 @@ func (r *round) handleVote(node placement.NodeID, vote *Vote) {
 		if vote.IsAbstention {
 			r.abstainers[stripe] = r.abstainers[stripe].Add(node.Member)
 		}
-		r.suspended |= vote.Role.Suspension.SuspendedStripes
+		r.suspended |= vote.Role.Suspension.SuspendedStripes | vote.Role.Suspension.UnmergedStripes
 		r.granted[stripe] = r.granted[stripe].Add(node.Member)
 		r.tally.addVote(stripe, node.Member, &vote.Voter)
 		r.discardOlderVotes(stripe, false)

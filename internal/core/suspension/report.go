@@ -17,6 +17,8 @@ type Report struct {
 	IsSuspended bool
 	// SuspendedStripes is the result of [State.GetOmittedStripes] for the key range of the request, if there is one.
 	SuspendedStripes placement.StripeSet
+	// UnmergedStripes holds the other stripes of that key range whose groups may lack the writes of a pair.
+	UnmergedStripes placement.StripeSet
 }
 
 // Code implements [codec.Message].
@@ -29,6 +31,7 @@ func (r *Report) Code(c *codec.Codec) {
 	codec.Uint(c, &r.Region)
 	c.Bool(&r.IsSuspended)
 	codec.Index(c, &r.SuspendedStripes, 1<<placement.StripeCount)
+	codec.Index(c, &r.UnmergedStripes, 1<<placement.StripeCount)
 }
 
 // CreateReport returns the report of a member of group for no key range.
@@ -51,6 +54,7 @@ func (s *State) CreateRangeReport(
 	report := s.CreateReport(clusterMap, group)
 	if s.Sites != 0 {
 		report.SuspendedStripes = s.GetOmittedStripes(clusterMap, clusterMap.Ranges[index])
+		report.UnmergedStripes = s.GetSuspendedStripes(clusterMap, clusterMap.Ranges[index]) &^ report.SuspendedStripes
 		isSuspended := func(group placement.GroupID) bool { return s.Topology.HasGroupIn(clusterMap, group, s.Sites) }
 		if s.Phase == PhaseActive && clusterMap.IsMovingInto(index, isSuspended) {
 			report.Phase = PhaseOpening // The pair of this range gets no vote.
