@@ -14,17 +14,21 @@ import (
 var errContradictedOrder = fmt.Errorf("%w: a chain that is dated earlier has a later state of it, so a clock was wrong or "+
 	"the cluster had lost it; name only the directories of one chain", ErrDamagedSource)
 
+var errRolledBack = fmt.Errorf("%w: an earlier backup of its chain has a later state of it, so the cluster had returned to "+
+	"snapshots; restore it with --as-of before that return", ErrDamagedSource)
+
 // savedVersion is what orders two records of a path.
 type savedVersion struct {
 	version, incarnation, revision uint64
-	createdAt                      time.Time
+	createdAt, putAt               time.Time
 	isDeleted                      bool
 	formatVersion                  int
 }
 
 func newSavedVersion(stored *backupRecord, file *chainFile) savedVersion {
 	return savedVersion{
-		stored.Version, stored.Incarnation, stored.RevisionNumber, stored.CreatedTime, stored.IsDeleted, file.header.FormatVersion,
+		stored.Version, stored.Incarnation, stored.RevisionNumber, stored.CreatedTime, stored.PutTime, stored.IsDeleted,
+		file.header.FormatVersion,
 	}
 }
 
@@ -63,4 +67,40 @@ func (c *Chain) readOlderVersions(segment segmentHistory) (map[pathDigest]savedV
 		}
 	}
 	return versions, nil
+}
+
+// isRollbackOf reports whether v, of a later link of one chain, is a state that preceded earlier. A path that has
+// been put since is current, whatever its revision.
+func (v savedVersion) isRollbackOf(earlier savedVersion) bool {
+	hasLowerRevision := v.incarnation == earlier.incarnation && v.revision < earlier.revision
+	lacksIncarnation := v.incarnation == 0 && earlier.incarnation != 0 && v.version != 0
+	return (hasLowerRevision || lacksIncarnation) && !v.putAt.After(earlier.putAt)
+}
+
+// findRolledBackPaths returns the set of paths whose newest record in the selected chain is a rollback of an earlier one.
+func (c *Chain) findRolledBackPaths(segment segmentHistory) (map[pathDigest]bool, error) {
+	links, newestVersions, isRolledBack := segment.selected.listLinks(), map[pathDigest]savedVersion{}, map[pathDigest]bool{}
+	for index, file := range links {
+		isLast := index == len(links)-1
+		if isLast && len(newestVersions) == 0 {
+			break
+		}
+		err := c.readFile(file, func(line []byte) error {
+			stored, err := parseBackupRecord(line)
+			clear(stored.Value)
+			digest, version := hashPath(stored.Path), newSavedVersion(&stored, file)
+			switch newest, isKnown := newestVersions[digest]; {
+			case stored.IsUnreadable:
+			case isKnown && newest.isRollbackOf(version):
+				isRolledBack[digest] = true
+			case !isKnown && !isLast:
+				newestVersions[digest] = version
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return isRolledBack, nil
 }

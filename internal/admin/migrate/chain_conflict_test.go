@@ -65,3 +65,21 @@ func TestCopyAfterAWipeFollowsAPathOfAnEarlierRelease(t *testing.T) {
 	require.False(t, original.mayFollow(copied))
 	require.True(t, copied.mayFollow(original))
 }
+
+func TestIncrementAfterAReturnToSnapshotsHidesNoLaterState(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("full", "", "overwritten=1", "destroyed=1", "rewritten=1", "unchanged=1")
+	restoreSnapshot := c.TakeSnapshot()
+	beforeReturn := c.takeBackup("first", "full", "overwritten=2", "destroy destroyed", "rewritten=2", "rewritten=3")
+	restoreSnapshot()
+	c.addCommits("overwritten")
+	c.addCommits("destroyed")
+	c.takeBackup("second", "first", "rewritten=4")
+
+	chain, err := c.openChain(ChainOptions{})
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{
+		"create rewritten", "create unchanged", `"overwritten": ` + errRolledBack.Error(), `"destroyed": ` + errRolledBack.Error(),
+	}, listResults(t, Importer{}, chain.ReadRecords))
+	require.Equal(t, "overwritten=2 rewritten=3 unchanged=1", c.describeRestore(ChainOptions{AsOf: beforeReturn}))
+}

@@ -44,6 +44,7 @@ type segmentReader struct {
 	emit          func(Record) error
 	laterStates   map[pathDigest][]observedState
 	olderVersions map[pathDigest]savedVersion
+	isRolledBack  map[pathDigest]bool
 	// A path is in skippedPaths from the record of an export that has skipped it until its next record with a state.
 	finishedPaths, skippedPaths map[pathDigest]bool
 	// settingsRecords holds the newest record of each path that the cluster had only configured. After a wipe, an
@@ -60,13 +61,18 @@ func (c *Chain) readSegmentRecords(segment segmentHistory, matcher *pathMatcher,
 	if err != nil {
 		return err
 	}
+	isRolledBack, err := c.findRolledBackPaths(segment)
+	if err != nil {
+		return err
+	}
 	if ranges := segment.selected.trailer.UnlistedRanges; len(ranges) > 0 {
 		if err := emit(Record{Path: segment.selected.name, isFromChain: true, Err: newUnlistedRangesError(ranges)}); err != nil {
 			return err
 		}
 	}
 	reader := segmentReader{
-		segment, matcher, emit, laterStates, olderVersions, map[pathDigest]bool{}, map[pathDigest]bool{}, map[string]Record{},
+		segment, matcher, emit, laterStates, olderVersions, isRolledBack, map[pathDigest]bool{}, map[pathDigest]bool{},
+		map[string]Record{},
 	}
 	links := segment.selected.listLinks()
 	for index, file := range slices.Concat(segment.restored, segment.older) {
@@ -129,6 +135,10 @@ func (r *segmentReader) addRecord(stored *backupRecord, file *chainFile, isOlder
 		older.mayFollow(newSavedVersion(stored, file)) {
 		clear(record.Value)
 		record.Value, record.Err = nil, errContradictedOrder
+	}
+	if r.isRolledBack[digest] && isEmitted && record.Err == nil {
+		clear(record.Value)
+		record.Value, record.Err = nil, errRolledBack
 	}
 	if isEmitted && r.matcher.matchPath(stored.Path) {
 		return r.emit(record)

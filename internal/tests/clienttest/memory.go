@@ -210,3 +210,19 @@ func (s *MemoryStore) storeValue(
 	})
 	return metadata, err
 }
+
+// TakeSnapshot returns a function that returns every path of s to its present state.
+func (s *MemoryStore) TakeSnapshot() (restoreSnapshot func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	records := map[string]*record{}
+	for path, current := range s.records {
+		records[path] = new(*current)
+		records[path].versions = slices.Clone(current.versions)
+	}
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.records = records
+	}
+}

@@ -1,0 +1,15 @@
+# After a return to snapshots, one increment hid the chain's later puts
+
+**Found by** a model tester, on real processes.
+
+**Symptom.** The cluster returned to snapshots, and the schedule took an increment before the operator restored. The restore exited with 0, and left an overwritten secret at its old value and a destroyed one readable.
+
+**Cause.** Within a chain the newest link won. Only the records of other chains were checked for a later state.
+
+**Fix.** A path whose newest record has a lower revision than one in an earlier link, and no later put, is named and not restored. `--as-of` restores it. A path that was put after the return is current, because its writer has decided.
+
+**Cost.** A chain with increments is decoded once more.
+
+**Limit.** Format 3 has no revisions.
+
+**Test.** `migrate.TestIncrementAfterAReturnToSnapshotsHidesNoLaterState`.
