@@ -69,6 +69,8 @@ type bindingLog struct {
 	// The log consists of the records from firstNumber up to nextNumber, and has size in changes.
 	firstNumber, nextNumber uint64
 	size                    int
+	// bounds is the last one that the store has received.
+	bounds bindingBounds
 	// hasSingleRecords is true while the store may have records under the IDs of writes.
 	hasSingleRecords bool
 	// compaction is nil unless one has started. It belongs to [Replica.CompactBindings].
@@ -113,7 +115,7 @@ func (r *Replica) SaveBindings() (err error) {
 		savedCount, l.nextNumber, l.size = savedCount+len(changes), l.nextNumber+1, l.size+len(changes)+recordOverhead
 	}
 	l.saving = truncateChanges(l.saving)
-	return nil
+	return r.saveBindingBounds(bindingBounds{l.bounds.firstNumber, l.nextNumber})
 }
 
 // truncateChanges returns an empty slice, which reuses the memory of changes unless that is large.
@@ -145,6 +147,8 @@ func (r *Replica) loadBindings() error {
 		l.firstNumber, l.nextNumber = numbers[0], numbers[len(numbers)-1]+1
 		isDamaged = isDamaged || l.nextNumber-l.firstNumber != uint64(len(numbers))
 	}
+	bounds, hasBounds := r.readBindingBounds()
+	l.bounds, isDamaged = bounds, isDamaged || !hasBounds || !bounds.isWithin(l.firstNumber, l.nextNumber)
 	var corruptNumbers []uint64
 	for index := 0; index < len(numbers) && err == nil; index++ {
 		if err = r.loadBindingLogRecord(numbers[index]); errors.Is(err, store.ErrCorrupt) {
@@ -157,6 +161,9 @@ func (r *Replica) loadBindings() error {
 	}
 	for index := 0; index < len(corruptNumbers) && err == nil; index++ {
 		err = r.Storage.Delete(TableBindings, getBindingLogID(corruptNumbers[index]))
+	}
+	if err == nil {
+		err = r.saveBindingBounds(bindingBounds{l.firstNumber, l.nextNumber})
 	}
 	return err
 }
@@ -221,6 +228,12 @@ func (r *Replica) CompactBindings(waitForDisk func() error) error {
 		}
 	}
 	if err := r.SaveBindings(); err != nil {
+		return err
+	}
+	l.saveMutex.Lock()
+	err := r.saveBindingBounds(bindingBounds{l.compaction.firstCopyNumber, l.nextNumber})
+	l.saveMutex.Unlock()
+	if err != nil {
 		return err
 	}
 	// These go first, because the log may have the erasure of their writes.

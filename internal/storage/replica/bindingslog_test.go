@@ -14,7 +14,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 	"github.com/wayward-custody/sharevault/internal/storage/store"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // bindingsFixture compares the bindings of a replica with a map.
@@ -203,8 +202,8 @@ func TestLostRecordOfBindingsReopensTheLeaseUntilItIsRewrittenAndClosed(t *testi
 	require.True(t, isClosed)
 }
 
-// A scrub deletes a damaged record. Only a gap in the numbers shows that at the next start.
-func TestLossOfTheFirstOrLastRecordOfBindingsLeavesTheLeaseClosed(t *testing.T) {
+// A scrub deletes a damaged record.
+func TestLossOfTheFirstOrLastRecordOfBindingsOpensTheLease(t *testing.T) {
 	for _, lostNumber := range []byte{0, 2} {
 		f := newBindingsFixture(t)
 		f.saveThreeRecords()
@@ -213,8 +212,7 @@ func TestLossOfTheFirstOrLastRecordOfBindingsLeavesTheLeaseClosed(t *testing.T) 
 		require.NoError(t, err)
 		require.Equal(t, 2, reopened.CountBindings())
 		_, isClosed := reopened.GetOwnLease()
-		knownbugtest.ExpectSymptom(t, "lost-record-of-bindings-is-not-noticed", isClosed,
-			"isClosed is %t without record %d", isClosed, lostNumber)
+		require.False(t, isClosed, "without record %d", lostNumber)
 	}
 }
 
