@@ -139,13 +139,22 @@ func (c *Client) newActionCommand(action Action, versions []uint64) (register.Co
 	return command, nil
 }
 
-func newDeletedError(value *register.Value, metadata Metadata) error {
+// newDeletedError takes the state of value, or nil if that is the latest version.
+func newDeletedError(value *register.Value, state *register.State, metadata Metadata) error {
 	deleted := &DeletedError{
 		Metadata: metadata, DeletedAt: convertTimestamp(value.DeletedAt), Kind: DeletionKind(value.Deletion),
 		TimeError: time.Duration(value.TimeError) * time.Microsecond,
 	}
 	if value.IsSoftDeleted() {
 		deleted.RetainedUntil = convertTimestamp(value.RetainedUntil)
+	}
+	if value.IsSoftDeleted() && state != nil {
+		// A replaced version may expire first.
+		for _, version := range newHistory(state).Versions {
+			if version.Version == value.Version {
+				deleted.RetainedUntil = version.ExpiresAt
+			}
+		}
 	}
 	return deleted
 }

@@ -82,7 +82,7 @@ func (c *Client) GetHistory(ctx context.Context, path string) (History, error) {
 	case state.Version == 0:
 		return history, ErrNotFound
 	default:
-		return history, newDeletedError(&state.Value, newMetadata(result))
+		return history, newDeletedError(&state.Value, nil, newMetadata(result))
 	}
 }
 

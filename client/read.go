@@ -116,7 +116,7 @@ func (c *Client) openSecret(path string, result *register.ReaderResult, includes
 	case value.Version == 0:
 		return newEmptySecret(metadata.Revision), ErrNotFound
 	case value.IsErased(), value.IsSoftDeleted() && !includesSoftDeleted:
-		return newEmptySecret(metadata.Revision), newDeletedError(value, metadata)
+		return newEmptySecret(metadata.Revision), newDeletedError(value, result.State, metadata)
 	}
 	envelope, err := c.authenticateValue(path, value.GetPayloadWriteID(), result.Secret)
 	if errors.Is(err, writerkey.ErrUnknownKey) &&

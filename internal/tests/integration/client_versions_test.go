@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -167,5 +168,19 @@ func TestRewriteCoversEveryVersionWithASecret(t *testing.T) {
 		c.client = c.openClient("")
 		c.applyToVersions("a", client.ActionUndelete, 2)
 		c.requireVersions("a", map[uint64]string{1: "1", 2: "2", 3: "", 4: "4", 5: ""})
+	})
+}
+
+func TestDeletedErrorStatesTheExpiryOfAReplacedVersion(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		ctx, retention := t.Context(), 20*time.Second
+		require.NoError(t, c.client.UpdatePolicy(ctx, client.PolicyChange{MaxVersions: new(3), VersionRetention: &retention}))
+		c.putValues("path", "first")
+		require.NoError(t, c.client.Delete(ctx, "path"))
+		c.putValues("path", "second")
+		_, err := c.client.GetVersion(ctx, "path", 1)
+		deleted, isDeleted := errors.AsType[*client.DeletedError](err)
+		require.True(t, isDeleted, err)
+		require.WithinDuration(t, time.Now().Add(retention), deleted.RetainedUntil, retention/2)
 	})
 }
