@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -11,6 +12,9 @@ import (
 
 // emptyValueAnnotation marks a flag for which the empty string has a documented meaning.
 const emptyValueAnnotation = "sharevault_accepts_empty_value"
+
+// octalPattern matches the padded integers whose octal value is not their decimal one.
+var integerTypePattern, octalPattern = regexp.MustCompile(`^u?int\d*$`), regexp.MustCompile(`^[-+]?0+[1-9]\d+$`)
 
 // acceptEmptyValue exempts the flags of command in names from [rejectEmptyFlags].
 func acceptEmptyValue(command *cobra.Command, names ...string) {
@@ -20,7 +24,8 @@ func acceptEmptyValue(command *cobra.Command, names ...string) {
 }
 
 // rejectEmptyFlags returns an error for each flag in arguments whose value is empty, as that of an unset shell
-// variable is. It sets no flag, and leaves all other errors to the execution of root.
+// variable is, or a padded integer, which pflag reads as octal. It sets no flag, and leaves all other errors to
+// the execution of root.
 //
 // Invariant: a command that finds a flag's variable empty may conclude that the flag is absent. The check reads
 // the arguments, because a list drops an empty value without a trace.
@@ -39,6 +44,9 @@ func rejectEmptyFlags(root *cobra.Command, arguments []string) (emptyErr error) 
 	_ = flags.ParseAll(flagArguments, func(flag *pflag.Flag, value string) error {
 		if value == "" && flag.Annotations[emptyValueAnnotation] == nil {
 			emptyErr = errors.Join(emptyErr, fmt.Errorf("--%s is empty; give it a value, or omit it", flag.Name))
+		}
+		if integerTypePattern.MatchString(flag.Value.Type()) && octalPattern.MatchString(value) {
+			emptyErr = errors.Join(emptyErr, fmt.Errorf("--%s is %s, which would be octal; omit the leading zeros", flag.Name, value))
 		}
 		return nil
 	})

@@ -43,3 +43,11 @@ func TestEmptyFlagCheckFollowsTheSyntaxOfFlags(t *testing.T) {
 	require.NoError(t, rejectEmptyFlags(root, []string{"get", "--", "--dir="}))
 	require.NoError(t, rejectEmptyFlags(root, []string{"import", "--into", "--select=", "file"}))
 }
+
+func TestPaddedIntegerIsNotReadAsOctal(t *testing.T) {
+	root := newRootCommand()
+	require.ErrorContains(t, rejectEmptyFlags(root, []string{"get", "path", "--version", "010"}), "would be octal")
+	for _, arguments := range [][]string{{"get", "path", "--version", "10"}, {"put", "path", "--cas", "0"}, {"get", "path", "--dir", "010"}} {
+		require.NoError(t, rejectEmptyFlags(root, arguments))
+	}
+}
