@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
@@ -16,6 +17,8 @@ const maxNodeConnectionCount = 8
 const (
 	handshakeShareDivisor = 16
 	peerShareDivisor      = 4
+	// allHandshakesDivisor gives the share of all connections without a certificate.
+	allHandshakesDivisor = 4
 )
 
 // A quota limits a count for each key. The server's mutex guards it.
@@ -61,4 +64,53 @@ func (s *Server) removeNodeConnectionLocked(peer identity.Peer, conn tcp.Conn) {
 	if len(s.nodeConns[peer]) == 0 {
 		delete(s.nodeConns, peer)
 	}
+}
+
+// admitHandshakeLocked returns false if conn must be closed.
+//
+// Invariant: unfinished handshakes exclude no address that has fewer than another. At a limit of the server, a new
+// connection replaces the oldest handshake of an address that has the most.
+func (s *Server) admitHandshakeLocked(conn tcp.Conn) bool {
+	source, limit := getSourceAddress(conn), s.options.maxConnectionCount
+	if len(s.handshakes[source]) >= max(limit/handshakeShareDivisor, 1) {
+		return false
+	}
+	if len(s.conns) >= limit || s.handshakeCount >= max(limit/allHandshakesDivisor, 1) {
+		busiest := s.findBusiestSourceLocked(source)
+		if busiest == source {
+			return false
+		}
+		evicted := s.handshakes[busiest][0]
+		s.removeHandshakeLocked(evicted)
+		delete(s.conns, evicted)
+		_ = evicted.Close()
+	}
+	s.handshakes[source] = append(s.handshakes[source], conn)
+	s.handshakeCount++
+	return true
+}
+
+// findBusiestSourceLocked returns source unless another address has more handshakes.
+func (s *Server) findBusiestSourceLocked(source netip.Addr) netip.Addr {
+	maxCount := len(s.handshakes[source])
+	for address, conns := range s.handshakes {
+		if len(conns) > maxCount {
+			source, maxCount = address, len(conns)
+		}
+	}
+	return source
+}
+
+// removeHandshakeLocked returns false if conn has been evicted.
+func (s *Server) removeHandshakeLocked(conn tcp.Conn) bool {
+	source := getSourceAddress(conn)
+	index := slices.Index(s.handshakes[source], conn)
+	if index < 0 {
+		return false
+	}
+	if s.handshakes[source] = slices.Delete(s.handshakes[source], index, index+1); len(s.handshakes[source]) == 0 {
+		delete(s.handshakes, source)
+	}
+	s.handshakeCount--
+	return true
 }

@@ -40,9 +40,10 @@ type Server struct {
 	// conns has a nil value during a connection's handshake.
 	conns    map[tcp.Conn]*inboundSession
 	isClosed bool
-	// handshakes counts by source address, and sessions by identity.
-	handshakes quota[netip.Addr]
-	sessions   quota[identity.Peer]
+	// handshakes holds the handshakeCount unfinished ones by source address, oldest first.
+	handshakes     map[netip.Addr][]tcp.Conn
+	handshakeCount int
+	sessions       quota[identity.Peer]
 	// nodeConns holds the connections of each node, oldest first.
 	nodeConns map[identity.Peer][]tcp.Conn
 }
@@ -58,7 +59,7 @@ func Listen(address string, credentials *identity.Credentials, handler func(*Req
 	}
 	s := &Server{
 		listener: listener, credentials: credentials, handler: handler, flusher: newFlusher(), options: options,
-		handshakes: newQuota[netip.Addr](options.maxConnectionCount / handshakeShareDivisor),
+		handshakes: map[netip.Addr][]tcp.Conn{},
 		sessions:   newQuota[identity.Peer](options.maxConnectionCount / peerShareDivisor),
 		conns:      map[tcp.Conn]*inboundSession{},
 		nodeConns:  map[identity.Peer][]tcp.Conn{},
@@ -109,7 +110,7 @@ func (s *Server) acceptConnections() {
 func (s *Server) admitConnection(conn tcp.Conn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed || len(s.conns) >= s.options.maxConnectionCount || !s.handshakes.acquireUnit(getSourceAddress(conn)) {
+	if s.isClosed || !s.admitHandshakeLocked(conn) {
 		return false
 	}
 	s.conns[conn] = nil
@@ -134,8 +135,7 @@ func (s *Server) startSession(conn tcp.Conn) {
 	secure, err := performHandshake(context.Background(), conn, true, s.credentials.GetSnapshot())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.handshakes.releaseUnit(getSourceAddress(conn))
-	if err != nil || s.isRevoked(secure) || !s.sessions.acquireUnit(secure.peer) {
+	if !s.removeHandshakeLocked(conn) || err != nil || s.isRevoked(secure) || !s.sessions.acquireUnit(secure.peer) {
 		_ = conn.Close()
 		delete(s.conns, conn)
 		return
