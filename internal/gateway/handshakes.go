@@ -17,6 +17,12 @@ const (
 	// callers thus get the same rate of handshakes as near ones.
 	fullWeight          = 1000
 	halfWeightRoundTrip = 2 * time.Millisecond
+	// A connection that has no ClientHello after silenceTime adds 1 to a score, and each ClientHello
+	// subtracts helloScore. The score thus reaches floodScore only if over two thirds of the connections never send
+	// one. Callers that merely lack CPU time lower it, however late they are.
+	silenceTime = 500 * time.Millisecond
+	helloScore  = 2
+	floodScore  = 32
 )
 
 // handshakeWindow counts the TLS handshakes between their accept and the caller's answer. Their rate thus
@@ -26,6 +32,9 @@ type handshakeWindow struct {
 	weight    atomic.Int64
 	// released wakes the one goroutine in waitUntilOpen.
 	released chan struct{}
+
+	mutex        sync.Mutex
+	silenceScore int
 }
 
 func newHandshakeWindow(processorCount int) *handshakeWindow {
@@ -43,11 +52,19 @@ func (w *handshakeWindow) waitUntilOpen() {
 	}
 }
 
+// addSilenceScore returns the new score.
+func (w *handshakeWindow) addSilenceScore(change int) int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.silenceScore = min(max(w.silenceScore+change, 0), 2*floodScore)
+	return w.silenceScore
+}
+
 // trackHandshake counts a new connection until its caller answers, or for maxTime.
 func (w *handshakeWindow) trackHandshake(roundTripTime, maxTime time.Duration) *handshake {
 	weight := 1 + int64((fullWeight-1)*halfWeightRoundTrip/(halfWeightRoundTrip+roundTripTime))
 	w.weight.Add(weight)
-	h := &handshake{stopCounting: sync.OnceFunc(func() {
+	h := &handshake{window: w, stopCounting: sync.OnceFunc(func() {
 		w.weight.Add(-weight)
 		select {
 		case w.released <- struct{}{}:
@@ -55,13 +72,34 @@ func (w *handshakeWindow) trackHandshake(roundTripTime, maxTime time.Duration) *
 		}
 	})}
 	time.AfterFunc(maxTime, h.stopCounting)
+	time.AfterFunc(silenceTime, h.scoreSilence)
 	return h
+}
+
+// discountSilence limits the time for which h counts without a ClientHello to maxIdleHandshakeTime, during a flood of
+// such connections. They take no CPU time.
+func (h *handshake) discountSilence() {
+	if h.window.addSilenceScore(0) >= floodScore {
+		time.AfterFunc(maxIdleHandshakeTime, func() {
+			if !h.hasWritten.Load() {
+				h.stopCounting()
+			}
+		})
+	}
 }
 
 // handshake is the start of one connection. Its methods are safe for concurrent use.
 type handshake struct {
+	window       *handshakeWindow
 	stopCounting func()
-	hasWritten   atomic.Bool
+	// hasWritten is true once the gateway has answered a ClientHello.
+	hasWritten atomic.Bool
+}
+
+func (h *handshake) scoreSilence() {
+	if !h.hasWritten.Load() {
+		h.window.addSilenceScore(1)
+	}
 }
 
 // recordRead follows each read. The first one after a write has the caller's answer.
@@ -71,4 +109,8 @@ func (h *handshake) recordRead() {
 	}
 }
 
-func (h *handshake) recordWrite() { h.hasWritten.Store(true) }
+func (h *handshake) recordWrite() {
+	if !h.hasWritten.Load() && !h.hasWritten.Swap(true) {
+		h.window.addSilenceScore(-helloScore)
+	}
+}

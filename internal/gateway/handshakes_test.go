@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // fillWindow starts handshakes until window is closed.
@@ -56,16 +54,34 @@ func TestDistantCallersGetAThousandHandshakesASecondFromEachProcessor(t *testing
 	})
 }
 
-func TestSilentConnectionsDelayTheOthersOfABusyGateway(t *testing.T) {
+// measureAccepts returns the time in which a busy gateway with 2 processors accepts connectionCount connections.
+// Each sends its ClientHello after helloDelay, and never answers.
+func measureAccepts(window *handshakeWindow, connectionCount int, helloDelay time.Duration) time.Duration {
+	startedAt := time.Now()
+	for range connectionCount {
+		window.waitUntilOpen()
+		started := window.trackHandshake(0, maxBusyHandshakeTime)
+		started.discountSilence()
+		time.AfterFunc(helloDelay, started.recordWrite)
+	}
+	return time.Since(startedAt)
+}
+
+func TestSilentConnectionsDoNotDelayTheOthersOfABusyGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const processorCount, silentConnectionsPerSecond = 2, 500
-		window, startedAt := newHandshakeWindow(processorCount), time.Now()
-		for range silentConnectionsPerSecond {
-			window.waitUntilOpen()
-			window.trackHandshake(0, maxBusyHandshakeTime)
-		}
-		elapsed := time.Since(startedAt)
-		knownbugtest.ExpectSymptom(t, "silent-connections-delay-busy-gateway", elapsed > time.Second,
-			"accepting the silent connections of one second took %v", elapsed)
+		const silentConnectionsPerSecond = 500
+		window := newHandshakeWindow(2)
+		require.Less(t, measureAccepts(window, silentConnectionsPerSecond, time.Hour), time.Second)
+		require.LessOrEqual(t, measureAccepts(window, silentConnectionsPerSecond, time.Hour), time.Second/3)
 	})
+}
+
+func TestCallersThatLackCPUTimeKeepTheLowRate(t *testing.T) {
+	for _, helloDelay := range []time.Duration{time.Millisecond, silenceTime / 2, silenceTime + maxBusyHandshakeTime} {
+		synctest.Test(t, func(t *testing.T) {
+			const connectionsPerSecond, duration = 200, 5 * time.Second
+			elapsed := measureAccepts(newHandshakeWindow(2), connectionsPerSecond*int(duration.Seconds())+1, helloDelay)
+			require.Equal(t, duration, elapsed, "delay of %v", helloDelay)
+		})
+	}
 }

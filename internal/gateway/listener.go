@@ -88,11 +88,13 @@ func (l *pacedListener) trackConnection(conn *net.TCPConn) *trackedConnection {
 	if l.load.CountOperations() >= l.busyOperationCount || l.load.AreCallersTimingOut() {
 		maxTime = maxBusyHandshakeTime
 	}
-	l.openCount.Add(1)
-	return &trackedConnection{
-		TCPConn: conn, handshake: l.handshakes.trackHandshake(roundTripTime, maxTime),
-		recordClose: sync.OnceFunc(func() { l.openCount.Add(-1) }),
+	started := l.handshakes.trackHandshake(roundTripTime, maxTime)
+	// Callers that time out may be too starved to send anything.
+	if !l.load.AreCallersTimingOut() {
+		started.discountSilence()
 	}
+	l.openCount.Add(1)
+	return &trackedConnection{TCPConn: conn, handshake: started, recordClose: sync.OnceFunc(func() { l.openCount.Add(-1) })}
 }
 
 func (l *pacedListener) updateQueue(connectionCount int) {
