@@ -40,6 +40,7 @@ type exchange struct {
 	hasStartRecord bool
 	// readStart has no receipt except in a read, whose start record is synced while the cluster answers.
 	readStart pendingRecord
+	slot      accountSlot
 	// workSlots is nil unless the request holds one of them.
 	workSlots *slotPool
 	// reservation is nil unless the request holds a slot of the limiter.
@@ -154,5 +155,7 @@ func (e *exchange) writeResponse(status int, class errorClass, body []byte) {
 		e.writer.WriteHeader(status)
 		return
 	}
+	e.slot.startWait((*http.ResponseController).SetWriteDeadline)
+	defer e.slot.endWait()
 	writeBody(e.writer, status, body)
 }
