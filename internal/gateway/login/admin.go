@@ -35,13 +35,14 @@ func (a Admin) SetRole(ctx context.Context, role Role) (Role, error) {
 		var contents []signedset.Content
 		// The read can miss an interrupted change, which would outrank this one with an equal version.
 		content.Version = uint64(max(set.Time.SiteTime.UnixMilli(), 1))
-		role.ID, role.creationNonce = deriveRoleID(set.Set, role.Name), generateCreationNonce()
+		role.ID, role.creationNonce, role.endedBefore = deriveRoleID(set.Set, role.Name), generateCreationNonce(), time.Time{}
 		if entry := set.GetEntry(content.Key); entry != nil {
 			content.Version = max(content.Version, entry.Version+1)
 			if previous := decodeRole(entry); previous != nil && set.IsRevoked(previous.ID.getRevocation()) {
 				contents = append(contents, previous.ID.getRevocation().CreateContent())
 			} else if previous != nil {
 				role.ID, role.creationNonce = previous.ID, previous.creationNonce
+				role.endedBefore = previous.getEndedBefore(role.MaxTTL, set.Time.Earliest)
 			}
 		}
 		content.Payload = codec.Encode(&role)
@@ -53,7 +54,8 @@ func (a Admin) SetRole(ctx context.Context, role Role) (Role, error) {
 	}
 	entry := set.GetEntry(content.Key)
 	if current := decodeRole(entry); current != nil {
-		role.creationNonce = current.creationNonce // A concurrent creation with equal settings is no conflict.
+		// A concurrent change with equal settings is no conflict.
+		role.creationNonce, role.endedBefore = current.creationNonce, current.endedBefore
 	}
 	if entry == nil || !bytes.Equal(entry.Payload, codec.Encode(&role)) {
 		return Role{}, fmt.Errorf("%w: a concurrent change has replaced the role", client.ErrConflict)

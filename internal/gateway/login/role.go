@@ -28,7 +28,7 @@ const (
 	// MaxLifetime bounds [Role.MaxTTL], and thus the time for which the nodes keep a revocation.
 	MaxLifetime = 32 * 24 * time.Hour
 
-	// roleFormatVersion adds the creation nonce to minRoleFormatVersion.
+	// roleFormatVersion adds the creation nonce and [Role.endedBefore] to minRoleFormatVersion.
 	roleFormatVersion    = 2
 	minRoleFormatVersion = 1
 	roleLabel            = "sharevault role v1\x00"
@@ -111,6 +111,16 @@ type Role struct {
 	KeySetURL string
 
 	creationNonce creationNonce
+	// endedBefore is the login time up to which tokens had exceeded a lower MaxTTL, or zero. They stay expired.
+	endedBefore time.Time
+}
+
+// getEndedBefore returns [Role.endedBefore] for the role that replaces r at now with maxTTL.
+func (r *Role) getEndedBefore(maxTTL time.Duration, now time.Time) time.Time {
+	if ended := now.Add(-r.MaxTTL).Truncate(time.Millisecond).UTC(); maxTTL > r.MaxTTL && ended.After(r.endedBefore) {
+		return ended
+	}
+	return r.endedBefore
 }
 
 func getRoleKey(name string) signedset.Key {
@@ -135,7 +145,7 @@ func (r *Role) ValidateFields() error {
 		return errors.New("the authorities of the role contain no PEM certificate")
 	}
 	largest := *r
-	largest.creationNonce = math.MaxUint32
+	largest.creationNonce, largest.endedBefore = math.MaxUint32, time.Now()
 	if size := len(codec.Encode(&largest)); size > signedset.MaxPayloadSize {
 		return fmt.Errorf("role has %d bytes, the limit is %d bytes", size, signedset.MaxPayloadSize)
 	}
@@ -165,14 +175,15 @@ func (r *Role) validateMethodFields() error {
 // Code implements [codec.Message].
 func (r *Role) Code(c *codec.Codec) {
 	version := uint8(roleFormatVersion)
-	if r.creationNonce == 0 {
+	if r.creationNonce == 0 && r.endedBefore.IsZero() {
 		version = minRoleFormatVersion
 	}
 	codec.Uint(c, &version)
 	if version == roleFormatVersion {
 		codec.Uint(c, &r.creationNonce)
+		token.CodeTime(c, &r.endedBefore)
 	}
-	c.Require(version == minRoleFormatVersion || r.creationNonce != 0)
+	c.Require(version == minRoleFormatVersion || r.creationNonce != 0 || !r.endedBefore.IsZero())
 	c.String(&r.Name)
 	c.Array(r.ID[:])
 	c.String((*string)(&r.Method))

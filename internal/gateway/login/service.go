@@ -91,8 +91,10 @@ type Grant struct {
 	token.Record
 }
 
-// LogIn returns a token for credential. It first reads the signed set, so it sees a new role or secret ID, and
-// does not issue a token of a generation that has just been revoked.
+// LogIn returns a token for credential.
+//
+// Invariant: it grants or denies only after a read of the signed set that has started after its call. It thus sees a
+// new role or secret ID, and issues no token that an earlier revocation covers.
 func (s *Service) LogIn(ctx context.Context, credential Credential) (Grant, error) {
 	arrivedAt := time.Now()
 	s.tokens.WaitForRefresh(ctx)
@@ -106,6 +108,12 @@ func (s *Service) LogIn(ctx context.Context, credential Credential) (Grant, erro
 		return Grant{}, token.ErrUnavailable
 	} else if err != nil {
 		return Grant{}, err
+	}
+	if readAt.Before(arrivedAt) {
+		s.tokens.WaitForRefreshWithoutLimit(ctx)
+		if readAt, _ = s.tokens.GetReadTime(time.Now()); readAt.Before(arrivedAt) {
+			return Grant{}, token.ErrUnavailable
+		}
 	}
 	if proved.generation, err = s.confirmGeneration(ctx, proved.role); err != nil {
 		return Grant{}, err
@@ -144,7 +152,7 @@ func (s *Service) confirmGeneration(ctx context.Context, role *Role) (uint64, er
 	key := getRoleKey(role.Name)
 	generation, isConfirmed := s.replica.GetGeneration(key.Subject)
 	if !isConfirmed {
-		s.tokens.WaitForRefresh(ctx)
+		s.tokens.WaitForRefreshWithoutLimit(ctx)
 		generation, isConfirmed = s.replica.GetGeneration(key.Subject)
 	}
 	if !isConfirmed {

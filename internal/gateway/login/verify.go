@@ -223,6 +223,9 @@ func (s *Service) checkSession(verified *session, now time.Time) (result verdict
 	result.role = role
 	result.maxExpiry = getEarliest(time.UnixMilli(int64(verified.id.maxExpiryUnixMilliseconds)).UTC(),
 		getEarliest(verified.issuedAt.Add(role.MaxTTL), signer.certificate.NotAfter))
+	if !verified.issuedAt.After(role.endedBefore) {
+		result.maxExpiry = verified.issuedAt
+	}
 	expiresAt := verified.expiresAt
 	renewedUntil, intendedUntil := s.index.getExpiries(verified.id.tagAndNonce)
 	if renewedUntil.After(expiresAt) {

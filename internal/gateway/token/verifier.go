@@ -246,9 +246,13 @@ func (v *Verifier) VerifyToken(ctx context.Context, text string) (Record, error)
 // WaitForRefresh requests a read, and waits for its end unless that takes long or too many callers wait.
 func (v *Verifier) WaitForRefresh(ctx context.Context) {
 	defer v.waiterCount.Add(-1)
-	if v.waiterCount.Add(1) > maxWaiterCount {
-		return
+	if v.waiterCount.Add(1) <= maxWaiterCount {
+		v.WaitForRefreshWithoutLimit(ctx)
 	}
+}
+
+// WaitForRefreshWithoutLimit is [Verifier.WaitForRefresh] for an authenticated caller, which always waits.
+func (v *Verifier) WaitForRefreshWithoutLimit(ctx context.Context) {
 	done := v.nextRefresh.Load()
 	select {
 	case v.demand <- struct{}{}:
