@@ -73,7 +73,7 @@ On a shared machine, with 10 vCPUs for a capacity of 5,500 a second, and 6 for t
 
 - During a storm, a new caller or a health check waits for seconds. Before, its connection was closed.
 - Ignored dials return for up to a minute, and their handshakes take CPU time from writes for about 10 s.
-- Connections that start a handshake and never answer hold the window for 40 ms each on a busy gateway, so over 100 a second for each processor delay other new connections. So do distant callers behind a TCP proxy.
+- Connections that start a handshake and never answer hold the window for 40 ms each on a busy gateway, so over 100 a second for each processor delay other new connections. So do distant callers behind a TCP proxy. Those that send nothing [no longer do](bugs/silent-connections-delay-busy-gateway.md).
 
 ## Ignored dials use up the caller's descriptors
 

@@ -19,10 +19,12 @@ const (
 	halfWeightRoundTrip = 2 * time.Millisecond
 	// A connection that has no ClientHello after silenceTime adds 1 to a score, and each ClientHello
 	// subtracts helloScore. The score thus reaches floodScore only if over two thirds of the connections never send
-	// one. Callers that merely lack CPU time lower it, however late they are.
-	silenceTime = 500 * time.Millisecond
-	helloScore  = 2
-	floodScore  = 32
+	// one. A later ClientHello shows a caller that lacks CPU time, whose dials must count, and holds the score at 0
+	// for starvationTime.
+	silenceTime    = 500 * time.Millisecond
+	starvationTime = 5 * time.Second
+	helloScore     = 2
+	floodScore     = 32
 )
 
 // handshakeWindow counts the TLS handshakes between their accept and the caller's answer. Their rate thus
@@ -35,6 +37,7 @@ type handshakeWindow struct {
 
 	mutex        sync.Mutex
 	silenceScore int
+	lateHelloAt  time.Time
 }
 
 func newHandshakeWindow(processorCount int) *handshakeWindow {
@@ -57,14 +60,23 @@ func (w *handshakeWindow) addSilenceScore(change int) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.silenceScore = min(max(w.silenceScore+change, 0), 2*floodScore)
+	if time.Since(w.lateHelloAt) < starvationTime {
+		w.silenceScore = 0
+	}
 	return w.silenceScore
+}
+
+func (w *handshakeWindow) recordLateHello() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.lateHelloAt = time.Now()
 }
 
 // trackHandshake counts a new connection until its caller answers, or for maxTime.
 func (w *handshakeWindow) trackHandshake(roundTripTime, maxTime time.Duration) *handshake {
 	weight := 1 + int64((fullWeight-1)*halfWeightRoundTrip/(halfWeightRoundTrip+roundTripTime))
 	w.weight.Add(weight)
-	h := &handshake{window: w, stopCounting: sync.OnceFunc(func() {
+	h := &handshake{window: w, startedAt: time.Now(), stopCounting: sync.OnceFunc(func() {
 		w.weight.Add(-weight)
 		select {
 		case w.released <- struct{}{}:
@@ -91,6 +103,7 @@ func (h *handshake) discountSilence() {
 // handshake is the start of one connection. Its methods are safe for concurrent use.
 type handshake struct {
 	window       *handshakeWindow
+	startedAt    time.Time
 	stopCounting func()
 	// hasWritten is true once the gateway has answered a ClientHello.
 	hasWritten atomic.Bool
@@ -111,6 +124,9 @@ func (h *handshake) recordRead() {
 
 func (h *handshake) recordWrite() {
 	if !h.hasWritten.Load() && !h.hasWritten.Swap(true) {
+		if time.Since(h.startedAt) >= silenceTime {
+			h.window.recordLateHello()
+		}
 		h.window.addSilenceScore(-helloScore)
 	}
 }

@@ -85,3 +85,13 @@ func TestCallersThatLackCPUTimeKeepTheLowRate(t *testing.T) {
 		})
 	}
 }
+
+func TestCallerThatStallsAgainKeepsTheLowRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionsPerSecond = 200
+		window := newHandshakeWindow(2)
+		measureAccepts(window, 1, silenceTime)
+		time.Sleep(time.Second)
+		require.Equal(t, 3*time.Second, measureAccepts(window, 3*connectionsPerSecond+1, time.Hour))
+	})
+}

@@ -1,11 +1,15 @@
-# Silent connections delay the new connections of a busy gateway (open)
+# Silent connections delayed the new connections of a busy gateway
 
-**Found by** a model tester, as the remainder of [an earlier find](handshake-window-limits-new-connections.md). The [handshake window](../connection-storms.md) caused it.
+**Found by** a model tester, as the remainder of [an earlier find](handshake-window-limits-new-connections.md). Beside 64 writers, one host opened 500 connections a second that sent nothing, and 15 of 48 health checks timed out. `WRITERS=64 RATE=500 MODE=silent` selects that case of [the script](../_scripts/finds/handshake-window-limits-new-connections/run.sh).
 
-**Symptom.** Beside 64 writers and no overload, one host opened 400 to 500 connections a second that sent nothing. 15 of 48 health checks then timed out after 2 s, in both runs. With 6e39494b none did. Established connections are unaffected. `WRITERS=64 RATE=500 MODE=silent` selects that case of [the script](../_scripts/finds/handshake-window-limits-new-connections/run.sh).
+**Cause.** On a busy gateway a connection counts in the [handshake window](../connection-storms.md) for up to 40 ms, which leaves 100 a second for each processor. A caller that lacks CPU time is silent too, and its dials must count.
 
-**Cause.** From 16 operations for each processor, a connection counts in the window for up to 40 ms, which leaves 100 a second for each processor. A gateway with distant sites has that many operations at a normal load.
+**Fix.** The two differ in the end: a starved caller does send its ClientHello. While over two thirds of the connections send none within 500 ms, one without a ClientHello counts for 4 ms. That stops while callers time out, and for 5 s after any late ClientHello. The limit of 40 ms stays for everything else, so the start of a storm is unchanged.
 
-**State.** Not fixed. A caller that lacks CPU time is silent too, and its dials must count. Applying the 40 ms only under overload would probably fix it, but changes the start of a storm, and there was no time to measure that. The collapse that the window prevents is the worse bug. A limit on new connections for each address, in a firewall or load balancer, avoids it.
+**What failed.** The first version had no rule for late ClientHellos. In a storm it then fed itself, because faster accepts make a starved caller later still: an instrumented build discounted 26, 1,018 and 1,155 connections in three runs.
 
-**Test.** `gateway.TestSilentConnectionsDelayTheOthersOfABusyGateway` is expected to fail.
+@STORM@
+
+**Tests.** `gateway.TestSilentConnectionsDoNotDelayTheOthersOfABusyGateway`, `TestCallersThatLackCPUTimeKeepTheLowRate`, `TestCallerThatStallsAgainKeepsTheLowRate`.
+
+**Bound.** Connections that send a ClientHello and never answer, or one late ClientHello in 5 s, are what a starved caller sends, so they still leave 100 a second for each processor. Only a limit for each address, in a firewall or load balancer, separates them.
