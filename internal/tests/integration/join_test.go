@@ -137,8 +137,7 @@ func TestDailyLimitHoldsAcrossCollectorsAndCredentials(t *testing.T) {
 	})
 }
 
-// Each collector may admit one join, because neither finds the other's at the nodes yet.
-func TestSimultaneousJoinsExceedTheLimitOnlyOnceForEachCollector(t *testing.T) {
+func TestSimultaneousJoinsKeepTheLimit(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
 		addresses, nodes := []string{c.startEnrollmentService(0), c.startEnrollmentService(1)}, listSiteNodes(1)[:3]
 		p := c.newProvisioner(1, 1, time.Hour, addresses...)
@@ -161,7 +160,7 @@ func TestSimultaneousJoinsExceedTheLimitOnlyOnceForEachCollector(t *testing.T) {
 				require.ErrorIs(t, c.redeemToken(tokens[index]), enrollment.ErrLimited)
 			}
 		}
-		require.Contains(t, []int{1, len(addresses)}, joinCount)
+		require.Equal(t, 1, joinCount)
 	})
 }
 
