@@ -103,9 +103,10 @@ func (e NodeEvidence) findIncarnation(
 
 // inspectNode returns the evidence about the groups of provisioner. Unless the token with key has been used, it
 // requires that the group serves without node. The provisioner calls it to fail early, and the collector to decide.
+// beforeCount precedes the fetch of the joins that count toward the limits.
 func inspectNode(
 	ctx context.Context, pool *transport.Pool, clusterMap *placement.Map, provisioner identity.Peer,
-	node placement.NodeID, key identity.TokenKey,
+	node placement.NodeID, key identity.TokenKey, beforeCount func() error,
 ) (NodeEvidence, error) {
 	if err := provisioner.CheckNode(node); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDenied, err)
@@ -141,6 +142,9 @@ func inspectNode(
 	if known := state.GetIncarnation(node.Member); known >= incarnation {
 		return nil, fmt.Errorf("%w: the group of node %v knows incarnation %d, but the nodes proved only %d; "+
 			"repeat the command, or replace the node as an operator", ErrConflict, node, known, incarnation-1)
+	}
+	if err := beforeCount(); err != nil {
+		return nil, err
 	}
 	witnesses := state.listWitnesses(node.Group)
 	listDonors := func(placement.GroupID) []placement.NodeID { return witnesses }

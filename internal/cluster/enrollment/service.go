@@ -157,9 +157,21 @@ func (s *Service) admitMachine(
 	if order.GetPeer().IsForeignNode(clusterMap) {
 		return nil, fmt.Errorf("%w: another group has the index of node %v in the map", ErrConflict, order.Node)
 	}
-	evidence, err := inspectNode(ctx, s.Pool, clusterMap, provisioner, order.Node, order.TokenKey)
+	var lease *siteLease
+	defer func() {
+		if lease != nil {
+			lease.releaseLease()
+		}
+	}()
+	evidence, err := inspectNode(ctx, s.Pool, clusterMap, provisioner, order.Node, order.TokenKey, func() (err error) {
+		lease, err = s.acquireLease(ctx, clusterMap, order.Node.Group)
+		return err
+	})
 	if err != nil {
 		return nil, err
+	}
+	if lease != nil && time.Now().After(lease.usableUntil) {
+		return nil, fmt.Errorf("%w: counting the joins took over %v", ErrUnavailable, leaseUseTime)
 	}
 	offered, err := s.issueEvidence(clusterMap, provisioner, request, evidence)
 	if err != nil {
@@ -169,6 +181,7 @@ func (s *Service) admitMachine(
 	if _, isConflict := errors.AsType[*revocation.ConflictError](err); isConflict {
 		return nil, fmt.Errorf("%w: %w; create a token with a new --id", ErrConflict, err)
 	} else if err != nil {
+		lease = nil // Its expiry leaves the nodes that hold the certificate the time to spread it.
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return offered.Certificate, nil

@@ -117,7 +117,7 @@ func CreateToken(
 	token.seed = [ed25519.SeedSize]byte(derivation.Sum(nil))
 	order.TokenKey = identity.TokenKey(ed25519.NewKeyFromSeed(token.seed[:]).Public().(ed25519.PublicKey))
 
-	evidence, err := inspectNode(ctx, pool, clusterMap, provisioner.Peer, node, order.TokenKey)
+	evidence, err := inspectNode(ctx, pool, clusterMap, provisioner.Peer, node, order.TokenKey, func() error { return nil })
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/atomicfile"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -52,12 +53,17 @@ func (m *OrderRequest) Code(c *codec.Codec) {
 }
 
 // OrderReply holds the orders that the requester lacks.
-type OrderReply struct{ Orders []Order }
+type OrderReply struct {
+	Orders []Order
+	// IsIncomplete is true if the node is catching up, and so may lack a confirmed order.
+	IsIncomplete bool
+}
 
 // Code implements [codec.Message].
 func (m *OrderReply) Code(c *codec.Codec) {
 	codec.List(c, &m.Orders, (*Order).Code)
 	c.Require(len(m.Orders) <= MaxOrderCount)
+	c.Bool(&m.IsIncomplete)
 }
 
 // Denylist is the set of revoked keys. It only grows, so all copies converge in any
@@ -68,12 +74,19 @@ type Denylist struct {
 	// subjects is copied on write, under mutex.
 	subjects atomic.Pointer[map[PublicKey]bool]
 
+	// reviewSemaphore lets one review serve the concurrent exchanges that bring the same orders.
+	reviewSemaphore chan struct{}
+
 	mutex sync.Mutex
 	// orders includes those of retired authorities, which stay in effect.
 	orders map[OrderID]Order
 	// trusted holds those that other processes can verify.
 	trusted   *trustedOrders
 	isUnsaved bool
+}
+
+func newDenylist(credentials *identity.Credentials, file string) *Denylist {
+	return &Denylist{credentials: credentials, file: file, orders: map[OrderID]Order{}, reviewSemaphore: make(chan struct{}, 1)}
 }
 
 // OpenDenylist returns the list in file, which may be absent. It skips damaged
@@ -83,7 +96,7 @@ func OpenDenylist(credentials *identity.Credentials, file string) (*Denylist, er
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("read the revoked keys: %w", err)
 	}
-	d := &Denylist{credentials: credentials, file: file, orders: map[OrderID]Order{}}
+	d := newDenylist(credentials, file)
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		var order Order
 		if block.Type != orderBlockType || codec.Decode(block.Bytes, &order) != nil {
@@ -188,17 +201,36 @@ func (d *Denylist) HandleRequest(request *OrderRequest) (*OrderReply, error) {
 	return &OrderReply{Orders: slices.Collect(maps.Values(missing))}, nil
 }
 
-// ExchangeWithNode delivers orders, which may be empty, and adds the orders of node.
+// ExchangeWithNode delivers orders, which may be empty, and adds the orders of node that its group does not refute.
 func (d *Denylist) ExchangeWithNode(ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority, orders []Order) error {
-	d.mutex.Lock()
-	request := &OrderRequest{KnownIDs: slices.Collect(maps.Keys(d.getTrustedLocked().indexOrders())), Orders: orders}
-	d.mutex.Unlock()
-	var reply OrderReply
-	if err := rpc.CallNode(ctx, pool, node, priority, request, &reply); err != nil {
+	reply, err := d.fetchOrders(ctx, pool, node, priority, orders)
+	if err != nil {
 		return err
 	}
-	if err := d.AddOrders(reply.Orders...); err != nil {
+	review := orderReview{denylist: d}
+	if review.addReply(node.Member, reply); review.hasNewSubjects() {
+		select {
+		case d.reviewSemaphore <- struct{}{}:
+			defer func() { <-d.reviewSemaphore }()
+		case <-time.After(PullInterval):
+		}
+	}
+	if review.hasNewSubjects() {
+		// A liar could answer just before the end of ctx.
+		review.pollMembers(context.WithoutCancel(ctx), pool, node.Group, informedMemberCount)
+	}
+	if err := review.addUnrefutedOrders(); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotAdded, err)
 	}
 	return nil
+}
+
+func (d *Denylist) fetchOrders(
+	ctx context.Context, pool *transport.Pool, node placement.NodeID, priority transport.Priority, delivered []Order,
+) (*OrderReply, error) {
+	d.mutex.Lock()
+	request := &OrderRequest{KnownIDs: slices.Collect(maps.Keys(d.getTrustedLocked().indexOrders())), Orders: delivered}
+	d.mutex.Unlock()
+	reply := new(OrderReply)
+	return reply, rpc.CallNode(ctx, pool, node, priority, request, reply)
 }

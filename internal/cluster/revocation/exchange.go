@@ -42,6 +42,8 @@ type Request struct {
 	Certificate []byte
 	// NeedsConfirmation asks for no evidence, and for a failure unless Certificate has taken effect.
 	NeedsConfirmation bool
+	// Lease, unless nil, replaces the other fields. Only a collector may send one.
+	Lease *JoinLease
 }
 
 // GetType implements [protocol.Request].
@@ -52,6 +54,7 @@ func (m *Request) Code(c *codec.Codec) {
 	codec.List(c, &m.Floors, (*Floor).Code)
 	c.Bytes(&m.Certificate)
 	c.Bool(&m.NeedsConfirmation)
+	codec.Optional(c, &m.Lease, (*JoinLease).Code)
 }
 
 // Reply holds certificates in DER form.

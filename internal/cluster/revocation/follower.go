@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -33,23 +32,13 @@ const (
 // ErrStaleOrders reports that a [Follower] cannot tell which keys are revoked.
 var ErrStaleOrders = fmt.Errorf("the revoked keys are unknown, because no group has %d members that answer", informedMemberCount)
 
-// PullFromGroup adds the orders of the members of group. It returns true as soon as memberCount
+// PullFromGroup adds the orders of the members of group that the others do not refute. It returns true if memberCount
 // have answered, and false once too many have failed, or after [PullInterval].
 func (d *Denylist) PullFromGroup(ctx context.Context, pool *transport.Pool, group placement.GroupID, memberCount int) bool {
-	ctx, cancel := context.WithTimeout(ctx, PullInterval)
-	defer cancel()
-	results := make(chan error, placement.GroupSize)
-	for member := range placement.AllMembers.All() {
-		go func() {
-			results <- d.ExchangeWithNode(ctx, pool, placement.NodeID{Group: group, Member: member}, transport.PriorityClient, nil)
-		}()
-	}
-	for pendingCount := placement.GroupSize; memberCount > 0 && pendingCount >= memberCount; pendingCount-- {
-		if err := <-results; err == nil || errors.Is(err, ErrNotAdded) {
-			memberCount--
-		}
-	}
-	return memberCount <= 0
+	review := orderReview{denylist: d}
+	review.pollMembers(ctx, pool, group, memberCount)
+	_ = review.addUnrefutedOrders() // The valid orders take effect, and the next pull retries the save.
+	return review.answered.Count() >= memberCount
 }
 
 // Follower keeps a [Denylist] current, for a process that must not trust a key on an outdated list.
@@ -78,7 +67,7 @@ func NewFollower(denylist *Denylist, clusterMap *placement.LiveMap) *Follower {
 
 // NewMemoryFollower is [NewFollower] with an empty list that is not saved.
 func NewMemoryFollower(credentials *identity.Credentials, clusterMap *placement.LiveMap) *Follower {
-	denylist := &Denylist{credentials: credentials, orders: map[OrderID]Order{}}
+	denylist := newDenylist(credentials, "")
 	denylist.publishSubjectsLocked()
 	return NewFollower(denylist, clusterMap)
 }

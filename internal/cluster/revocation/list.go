@@ -62,6 +62,7 @@ type List struct {
 	isUnsaved bool
 	// checkedAuthorities are those under which each entry is valid or stale.
 	checkedAuthorities *x509.CertPool
+	leases             leaseTable
 }
 
 // NewList returns an empty list. Call [List.LoadFile] next.

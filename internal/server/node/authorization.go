@@ -129,6 +129,10 @@ func (n *node) authorizeMessage(peer *identity.Peer, message codec.Message) erro
 		if m.MinVersion > 0 && peer.Role != identity.RoleOperator {
 			return newDenial(peer, "start a generation of the cluster map")
 		}
+	case *revocation.Request:
+		if m.Lease != nil && peer.Role != identity.RoleCollector {
+			return newDenial(peer, "take the join lease of a site")
+		}
 	case *revocation.OrderRequest:
 		if len(m.Orders) > 0 && peer.Role != identity.RoleOperator {
 			return newDenial(peer, "deliver revocations")

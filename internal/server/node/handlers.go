@@ -173,6 +173,9 @@ func (n *node) handleRequest(request *transport.Request) {
 		})
 	case protocol.TypeRevocations:
 		serveTask(n, request, func(_ context.Context, message *revocation.Request) (codec.Message, error) {
+			if message.Lease != nil {
+				return new(revocation.Reply), n.revocations.HandleLease(revocation.GetPublicKey(request.Certificate), message.Lease)
+			}
 			if message.NeedsConfirmation {
 				return new(revocation.Reply), n.revocations.ConfirmCertificate(message.Certificate)
 			}
@@ -182,10 +185,15 @@ func (n *node) handleRequest(request *transport.Request) {
 		request.Reply(codec.Encode(n.observeAbsences()))
 	case protocol.TypeRevocationOrders:
 		serveTask(n, request, func(_ context.Context, message *revocation.OrderRequest) (codec.Message, error) {
-			if request.Peer.Role == identity.RoleClient && !n.replica.IsReady() {
+			isReady := n.replica.IsReady()
+			if request.Peer.Role == identity.RoleClient && !isReady {
 				return nil, errors.New("node is catching up, and may lack revocations")
 			}
-			return n.denylist.HandleRequest(message)
+			reply, err := n.denylist.HandleRequest(message)
+			if err == nil {
+				reply.IsIncomplete = !isReady
+			}
+			return reply, err
 		})
 	case protocol.TypeRebuildLosses:
 		n.serveRebuild(request)
