@@ -195,10 +195,10 @@ func TestConcurrentRenewalsShareEntriesThatGatewaysDrop(t *testing.T) {
 
 func TestOneRoleCannotFillTheSignedSet(t *testing.T) {
 	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
-		gateway, fullTag := f.startGateway(0), roleTag(f.role.ID[:])
+		gateway := f.startGateway(0)
 		texts := []string{f.logIn(gateway).Text, f.logIn(gateway).Text}
 		gateway.index.mutex.Lock()
-		gateway.index.content.sizesByRole[fullTag] = maxRoleSize - revocationSize
+		gateway.index.content.addSize(gateway.getSession(texts[0]).id.getCredentialTag(), maxRoleSize-revocationSize)
 		gateway.index.mutex.Unlock()
 		require.NoError(t, gateway.RevokeToken(t.Context(), texts[0]))
 		require.ErrorIs(t, gateway.RevokeToken(t.Context(), texts[1]), errRoleFull)
