@@ -2,6 +2,9 @@ module github.com/wayward-custody/sharevault
 
 go 1.26.8
 
+// A gateway requests a client certificate from every caller, and must parse one that it then ignores.
+godebug x509negativeserial=1
+
 require (
 	filippo.io/age v1.4.0
 	github.com/anishathalye/porcupine v1.3.1

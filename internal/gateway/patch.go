@@ -12,6 +12,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 )
 
 const (
@@ -105,8 +106,10 @@ func (e *exchange) servePatch() error {
 	if err != nil {
 		return err
 	}
-	defer clear(patch.data)
-	if patch.data, err = compactObject(patch.data); err != nil {
+	// Only one copy of the data may wait in the queue of the path.
+	received := patch.data
+	patch.data, err = compactObject(received)
+	if clear(received); err != nil {
 		return newInvalidError("%v", err)
 	}
 	defer clear(patch.data)
@@ -153,6 +156,23 @@ func (e *exchange) applyPatch(patch writeRequest) (versionState, error) {
 		return state, err
 	}
 	defer clear(patched)
-	state.Metadata, err = e.store.PutIf(e.request.Context(), e.path, patched, client.RequireRevision(secret.Revision))
+	state.Metadata, err = e.putPatched(patched, secret.Revision, patch.hasExpectedVersion)
 	return state, err
+}
+
+// putPatched checks the settings of the mount just before the proposal, because no revision covers them.
+func (e *exchange) putPatched(value []byte, revision client.Revision, hasCAS bool) (client.Metadata, error) {
+	ctx, cancel := coordinator.WithCallerCheck(e.request.Context(), func(ctx context.Context) error {
+		policy, err := e.store.GetPolicy(ctx, client.MaxPolicyAge)
+		if err == nil && policy.RequiresCAS && !hasCAS {
+			return client.ErrCASRequired
+		}
+		return err
+	})
+	defer cancel()
+	metadata, err := e.store.PutIf(ctx, e.path, value, client.RequireRevision(revision))
+	if errors.Is(err, client.ErrUnavailable) && errors.Is(context.Cause(ctx), client.ErrCASRequired) {
+		err = client.ErrCASRequired
+	}
+	return metadata, err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/gateway/gatewaytest"
 	"github.com/wayward-custody/sharevault/internal/tests/clienttest"
 )
@@ -98,4 +101,49 @@ func TestPatchFollowsAConcurrentChangeThatKeepsTheVersion(t *testing.T) {
 		handler := NewHandler(interferingStore{store, interfere}, testTokens, &gatewaytest.Log{}, 1)
 		runSteps(t, handler, []step{testCase.patch, testCase.check})
 	}
+}
+
+// checkingStore runs the caller's checks before a put, as a client does.
+type checkingStore struct{ interferingStore }
+
+func (s checkingStore) PutIf(ctx context.Context, path string, value []byte, condition client.Condition) (client.Metadata, error) {
+	if coordinator.CheckCaller(ctx) != nil {
+		return client.Metadata{}, client.ErrUnavailable
+	}
+	return s.MemoryStore.PutIf(ctx, path, value, condition)
+}
+
+func TestPatchFollowsAConcurrentChangeOfTheMount(t *testing.T) {
+	store := new(clienttest.MemoryStore)
+	other := NewHandler(store, testTokens, &gatewaytest.Log{}, 1)
+	runSteps(t, other, []step{{"PUT", dataRoute, testBody, 200, ""}})
+	requireCAS := func() {
+		require.NoError(t, store.UpdatePolicy(t.Context(), client.PolicyChange{RequiresCAS: new(true)}))
+	}
+	runSteps(t, NewHandler(checkingStore{interferingStore{store, requireCAS}}, testTokens, &gatewaytest.Log{}, 1), []step{
+		{"PATCH", dataRoute, testBody, 400, "required"},
+		{"PATCH", dataRoute, `{"data":{},"options":{"cas":1}}`, 200, `"version":2`},
+	})
+}
+
+func TestWaitingPatchKeepsOneCopyOfItsBody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const patchCount = 200
+		store := interferingStore{new(clienttest.MemoryStore), func() { <-t.Context().Done() }}
+		handler := NewHandler(store, testTokens, &gatewaytest.Log{}, patchCount)
+		body := `{"data":{"a":"` + strings.Repeat(`\u0001`, client.MaxSecretSize) + `"}}`
+		getHeapSize := func() int {
+			var statistics runtime.MemStats
+			runtime.GC()
+			runtime.GC() // The second one empties the pools.
+			runtime.ReadMemStats(&statistics)
+			return int(statistics.HeapAlloc)
+		}
+		initialSize := getHeapSize()
+		for range patchCount {
+			go handler.ServeHTTP(httptest.NewRecorder(), createHookedRequest("PATCH", dataRoute, body, testToken, func() {}))
+		}
+		synctest.Wait()
+		require.InDelta(t, 1, float64(getHeapSize()-initialSize)/float64(patchCount*len(body)), 0.5)
+	})
 }

@@ -68,7 +68,7 @@ func (e *exchange) receiveBody() error {
 
 // readBody returns the members of the request body, which may be absent. It zeroes the body.
 func (e *exchange) readBody() (members, error) {
-	defer func() { clear(e.body); e.body = e.body[:0] }()
+	defer func() { clear(e.body); e.body = []byte{} }()
 	if err := e.receiveBody(); err != nil || len(e.body) == 0 {
 		return nil, err
 	}

@@ -1,13 +1,20 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
+	"math/big"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/gateway/gatewaytest"
 	"github.com/wayward-custody/sharevault/internal/tests/clienttest"
@@ -43,4 +50,34 @@ func TestServeHTTPSUsesHybridKeyExchangeAndRejectsPlainHTTP(t *testing.T) {
 	if err := <-serveErrors; err != nil {
 		t.Errorf("ServeHTTPS = %v, expected nil after cancellation", err)
 	}
+}
+
+func TestClientCertificateWithANegativeSerialNumberPassesTheHandshake(t *testing.T) {
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(0x7a7b7c)}
+	encoded, err := x509.CreateCertificate(nil, template, template, publicKey, key)
+	require.NoError(t, err)
+	// The library creates no such certificate. Only a login verifies its signature.
+	encoded[bytes.Index(encoded, template.SerialNumber.Bytes())] |= 0x80
+
+	certificateSource := httptest.NewTLSServer(nil)
+	defer certificateSource.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	serveErrors := make(chan error, 1)
+	go func() {
+		getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &certificateSource.TLS.Certificates[0], nil
+		}
+		serveErrors <- ServeHTTPS(ctx, listener, getCertificate, NewHandler(&clienttest.MemoryStore{}, testTokens, &gatewaytest.Log{}, 1), slog.New(slog.DiscardHandler))
+	}()
+	defer func() { cancel(); assert.NoError(t, <-serveErrors) }()
+	caller := certificateSource.Client()
+	caller.Transport.(*http.Transport).TLSClientConfig.Certificates = []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}}
+	response, err := caller.Get("https://" + listener.Addr().String() + "/v1/sys/health")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
 }

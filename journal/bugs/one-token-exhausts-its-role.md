@@ -1,9 +1,15 @@
-# One holder of a role can block its other tokens (open)
+# One holder of a role blocked its other tokens
 
-**Found by** a model, by reading the code.
-
-**Symptom.** Its stalled requests take the slots of the whole role. A role that is full of self-revocations refuses `revoke-self` with 503; `token revoke` works.
+**Found by** a model, by reading the code. Its stalled requests took the slots of the whole role, and its self-revocations made `revoke-self` and `renew-self` answer 503 for all.
 
 **Cause.** The limits apply to a role, because a login yields any number of tokens. See the fixes of [slots](stalled-uploads-block-all-tokens.md) and [self-revocations](self-revocations-block-operator-revocation.md).
 
-**State.** Not fixed. The expected-to-fail test is `login.TestFullRoleRefusesTheSelfRevocationOfAnotherToken` (the second only).
+**Fix of the slots.** In a full account, a new request evicts one that has waited 1 s for its caller. An evicted upload gets 503 and has no effect; an evicted response is cut off. That needs no identity, unlike a share for each token, which a thief with the credential would multiply. If an HTTP/2 stream cannot be reset within another second, its connection is closed.
+
+**Fix of the changes.** One byte of a token's ID is a digest of its subject. In a full role, each of the 256 values keeps 1/256 of the limit. Revoking the whole generation in a full role was rejected: the thief could then end all tokens at will.
+
+**Tests.** `gateway.TestNewRequestEvictsAStalledOneOfItsAccount`, `login.TestFullRoleAcceptsTheChangesOfAnotherCredential`.
+
+**Cost.** An account can hold twice its requests for a second, and a role twice its entries. A token's ID has 56 random bits, not 64.
+
+**Bound.** A thief still blocks these two calls for [the holders of its own credential](../../docs/reference/threat-model.md#what-no-revocation-can-do), and one with many subjects for more. A flood of complete requests needs `--rate-limit`.

@@ -1,9 +1,11 @@
-# Three valid operations are refused (open)
+# A client certificate with a negative serial number failed a gateway's handshake
 
-**Found by** a model, by reading the code.
+**Found by** a model, by reading the code. It also failed for callers that use a token.
 
-**Symptom.** `node drain` ignores suspensions, and so refuses too much during a failover. `import --from-vault` ignores `HTTPS_PROXY`. A client certificate with a negative serial number fails a gateway's handshake.
+**Cause.** A gateway requests a certificate from every caller, for logins, and Go's parser rejects such a serial number since Go 1.23.
 
-**Cause.** The drain counts quorums without the suspension, the importer's transport has no proxy function, and Go's parser rejects such a certificate.
+**Fix.** `go.mod` sets `x509negativeserial=1`. No decision depends on the sign of a serial number.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**Test.** `gateway.TestClientCertificateWithANegativeSerialNumberPassesTheHandshake`.
+
+This entry also listed `node drain` during a failover and `HTTPS_PROXY`, which have their own entries.

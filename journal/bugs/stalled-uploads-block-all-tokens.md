@@ -8,4 +8,4 @@
 
 **Test.** `gateway.TestStalledRequestsOfOneAccountBlockNoOther`.
 
-**Cost.** Two uncontended locks for each request. The bound on the memory of stalled requests now applies to each account. A thief still blocks the other tokens of its own role.
+**Cost.** Two uncontended locks for each request. The bound on the memory of stalled requests now applies to each account. The other tokens of its own role needed [a later fix](one-token-exhausts-its-role.md).

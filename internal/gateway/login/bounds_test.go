@@ -1,26 +1,33 @@
 package login
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
+	"github.com/wayward-custody/sharevault/internal/gateway/token"
 )
 
-func TestFullRoleRefusesTheSelfRevocationOfAnotherToken(t *testing.T) {
+func TestFullRoleAcceptsTheChangesOfAnotherCredential(t *testing.T) {
 	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
 		gateway := f.startGateway(0)
-		last, other := f.logIn(gateway), f.logIn(gateway)
+		getTag := func(grant Grant) credentialTag { return gateway.getSession(grant.Text).id.getCredentialTag() }
+		stolen := f.logIn(gateway)
+		other := stolen
+		for getTag(other) == getTag(stolen) {
+			f.credential, _ = f.createSecretID(0)
+			other = f.logIn(gateway)
+		}
 		gateway.index.mutex.Lock()
-		gateway.index.content.sizesByRole[roleTag(f.role.ID[:])] = maxRoleSize - revocationSize
+		gateway.index.content.addSize(getTag(stolen), maxRoleSize)
 		gateway.index.mutex.Unlock()
-		require.NoError(t, gateway.RevokeToken(t.Context(), last.Text))
-		err := gateway.RevokeToken(t.Context(), other.Text)
-		knownbugtest.ExpectSymptom(t, "one-token-exhausts-its-role", errors.Is(err, errRoleFull), "the revocation returned the error %v", err)
+		require.ErrorIs(t, gateway.RevokeToken(t.Context(), stolen.Text), errRoleFull)
+		_, err := gateway.RenewToken(t.Context(), other.Text, testMaxTTL)
+		require.NoError(t, err)
+		require.NoError(t, gateway.RevokeToken(t.Context(), other.Text))
+		f.requireVerdict(gateway, other.Text, token.ErrUnknown)
 	})
 }
 

@@ -29,9 +29,12 @@ var textEncoding = base64.RawURLEncoding.Strict()
 // roleTag is the start of a [RoleID]. It attributes the renewals and revocations in the signed set to a role.
 type roleTag [4]byte
 
+// credentialTag is a roleTag and one byte of the digest of a login's subject.
+type credentialTag [len(roleTag{}) + 1]byte
+
 // tokenID names a login token. It suffices to write the token's revocation.
 type tokenID struct {
-	// tagAndNonce holds a roleTag and 8 random bytes.
+	// tagAndNonce holds a credentialTag and 7 random bytes.
 	tagAndNonce [signedset.LoginTokenIDSize]byte
 	// maxExpiryUnixMilliseconds is the time beyond which no renewal extends the token.
 	maxExpiryUnixMilliseconds uint64
@@ -47,6 +50,8 @@ func (id *tokenID) Code(c *codec.Codec) {
 }
 
 func (id *tokenID) getRoleTag() roleTag { return roleTag(id.tagAndNonce[:]) }
+
+func (id *tokenID) getCredentialTag() credentialTag { return credentialTag(id.tagAndNonce[:]) }
 
 func (id *tokenID) getRevocation() signedset.Revocation {
 	revocation := signedset.Revocation{

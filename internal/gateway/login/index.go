@@ -45,13 +45,19 @@ type indexContent struct {
 	// intentsByToken holds the announced expiries that are above those of expiriesByToken.
 	intentsByToken map[[12]byte]uint64
 	// sizesByRole holds the memory that the renewals and revocations of each role occupy.
-	sizesByRole map[roleTag]int
+	sizesByRole       map[roleTag]int
+	sizesByCredential map[credentialTag]int
+}
+
+func (c *indexContent) addSize(tag credentialTag, size int) {
+	c.sizesByRole[roleTag(tag[:])] += size
+	c.sizesByCredential[tag] += size
 }
 
 func (c *indexContent) addEntry(entry *signedset.Entry) {
 	var renewals renewalList
 	if entry.Kind == signedset.KindRevocation {
-		c.sizesByRole[roleTag(entry.Subject[:])] += revocationSize
+		c.addSize(credentialTag(entry.Subject[:]), revocationSize)
 	} else if entry.Kind != signedset.KindRenewals || codec.Decode(entry.Payload, &renewals) != nil {
 		return
 	}
@@ -63,7 +69,7 @@ func (c *indexContent) addEntry(entry *signedset.Entry) {
 			c.intentsByToken[key] = max(c.intentsByToken[key], expiry)
 		default:
 			c.expiriesByToken[key] = expiry
-			c.sizesByRole[roleTag(key[:])] += renewalSize
+			c.addSize(credentialTag(key[:]), renewalSize)
 			if c.intentsByToken[key] <= expiry {
 				delete(c.intentsByToken, key)
 			}
@@ -90,7 +96,8 @@ func (x *entryIndex) addArrivals() {
 	entries, isReset := x.set.ListArrivals(&x.position)
 	if isReset {
 		rebuilt := indexContent{
-			expiriesByToken: map[[12]byte]uint64{}, intentsByToken: map[[12]byte]uint64{}, sizesByRole: map[roleTag]int{},
+			expiriesByToken: map[[12]byte]uint64{}, intentsByToken: map[[12]byte]uint64{},
+			sizesByRole: map[roleTag]int{}, sizesByCredential: map[credentialTag]int{},
 		}
 		for _, entry := range entries {
 			rebuilt.addEntry(entry)
@@ -118,4 +125,10 @@ func (x *entryIndex) getRoleSize(tag roleTag) int {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.content.sizesByRole[tag]
+}
+
+func (x *entryIndex) getCredentialSize(tag credentialTag) int {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.content.sizesByCredential[tag]
 }

@@ -3,6 +3,7 @@ package login
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -184,7 +185,8 @@ func (s *Service) signToken(proved *proof, now time.Time) (string, error) {
 	issued.id.maxExpiryUnixMilliseconds = uint64(maxExpiry.UnixMilli())
 	issued.id.horizonIndex = s.replica.SelectHorizonIndex(issued.id.maxExpiryUnixMilliseconds)
 	tagSize := copy(issued.id.tagAndNonce[:], role.ID[:len(roleTag{})])
-	_, _ = rand.Read(issued.id.tagAndNonce[tagSize:]) // crypto/rand.Read never returns an error.
+	issued.id.tagAndNonce[tagSize] = sha256.Sum256(append(role.ID[:], proved.subject...))[0]
+	_, _ = rand.Read(issued.id.tagAndNonce[len(credentialTag{}):]) // crypto/rand.Read never returns an error.
 	return issued.signText(signer, s.replica.GetSalt()), nil
 }
 
@@ -222,25 +224,25 @@ func (s *Service) RenewToken(ctx context.Context, text string, increment time.Du
 		verified.record.ExpiresAt = expiresAt
 	}
 	extension.expiryUnixMilliseconds = uint64(verified.record.ExpiresAt.UnixMilli())
-	return verified.record, s.writer.submitChange(ctx, verified.session.id.getRoleTag(), &extension, nil)
+	return verified.record, s.writer.submitChange(ctx, verified.session.id.getCredentialTag(), &extension, nil)
 }
 
 // RevokeToken revokes the token of text, which may also be one from `token create`.
 func (s *Service) RevokeToken(ctx context.Context, text string) error {
 	var revocation signedset.Revocation
-	var tag roleTag
+	var tag credentialTag
 	if IsLoginToken(text) {
 		verified, err := s.verifySession(ctx, text)
 		if err != nil {
 			return err
 		}
-		revocation, tag = verified.session.id.getRevocation(), verified.session.id.getRoleTag()
+		revocation, tag = verified.session.id.getRevocation(), verified.session.id.getCredentialTag()
 	} else {
 		var err error
 		if revocation, err = s.tokens.PlanRevocation(text); err != nil {
 			return err
 		}
-		tag = roleTag(revocation.Target[:])
+		tag = credentialTag(revocation.Target[:])
 	}
 	return s.writer.submitChange(ctx, tag, nil, &revocation)
 }

@@ -125,7 +125,7 @@ func (s *Service) verifySession(ctx context.Context, text string) (verdict, erro
 func (s *Service) abortRenewal(ctx context.Context, expired *verdict) error {
 	id := &expired.session.id
 	if s.tokens.GetTimeRange(time.Now()).Earliest.Sub(expired.record.ExpiresAt) <= maxChangeDuration ||
-		s.writer.submitChange(ctx, id.getRoleTag(), nil, new(id.getRevocation())) != nil {
+		s.writer.submitChange(ctx, id.getCredentialTag(), nil, new(id.getRevocation())) != nil {
 		return token.ErrUnavailable
 	}
 	return token.ErrExpired

@@ -31,6 +31,9 @@ const (
 	// maxRoleSize bounds the memory that the holder of one role's credential can occupy on every node. It
 	// admits 100,000 revocations, or 1.25 million renewals.
 	maxRoleSize = 100_000 * revocationSize
+	// reservedCredentialSize is left to each credentialTag of a full role, so one subject does not block the others. All
+	// tags together at most double maxRoleSize.
+	reservedCredentialSize = maxRoleSize / 256
 )
 
 var (
@@ -86,12 +89,12 @@ type entryWriter struct {
 // submitChange returns nil once every later read finds extension or revocation, whichever is not nil.
 // Invariant: unless its error is [client.ErrIndeterminate], a failed change is never sent to a node.
 func (w *entryWriter) submitChange(
-	ctx context.Context, tag roleTag, extension *renewalRequest, revocation *signedset.Revocation,
+	ctx context.Context, tag credentialTag, extension *renewalRequest, revocation *signedset.Revocation,
 ) error {
 	if peer := w.replica.GetPeer(); !signedset.IsMaintainer(&peer) {
 		return errNotMaintainer
 	}
-	if w.index.getRoleSize(tag) >= maxRoleSize {
+	if w.index.getRoleSize(roleTag(tag[:])) >= maxRoleSize && w.index.getCredentialSize(tag) >= reservedCredentialSize {
 		return errRoleFull
 	}
 	batch, err := w.addChange(extension, revocation)

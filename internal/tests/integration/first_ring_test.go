@@ -1,7 +1,6 @@
 package integration
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/embedded"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/security/writerkey"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // makeTokenTableUnreadable gives the path of the table a version of which no node has a share.
@@ -48,7 +46,6 @@ func TestFirstPutAfterAnUpgradeNeedsTheTokenTable(t *testing.T) {
 	runCluster(t, clusterOptions{repairDelay: noRepair}, func(t *testing.T, c *cluster) {
 		c.makeTokenTableUnreadable()
 		_, err := c.openClient("").Put(t.Context(), "path", []byte{1})
-		knownbugtest.ExpectSymptom(t, "first-put-needs-the-token-table", errors.Is(err, client.ErrUnavailable),
-			"the error is %v", err)
+		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/enrollment"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 func TestSimultaneousJoinsWithinTheLimitSucceed(t *testing.T) {
@@ -33,7 +34,8 @@ func TestLeaseOfAStoppedCollectorExpires(t *testing.T) {
 		c.destroyNodes(node)
 		token := p.requireToken(node, "id")
 		require.False(t, revocation.SendLease(t.Context(), p.pool, c.clusterMap, lease), "a provisioner has taken the lease")
-		require.True(t, revocation.SendLease(t.Context(), c.collector.GetPool(), c.clusterMap, lease))
+		_, stopped := c.openConfiguredPool(c.createPeerConfig(identity.Peer{Role: identity.RoleCollector}))
+		require.True(t, revocation.SendLease(t.Context(), stopped, c.clusterMap, lease))
 		require.ErrorContains(t, c.redeemToken(token), "another collector")
 		time.Sleep(revocation.JoinLeaseDuration)
 		require.NoError(t, c.redeemToken(token))
