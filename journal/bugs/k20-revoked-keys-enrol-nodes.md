@@ -16,4 +16,8 @@
 
 **Cost.** A node that missed both a join and the revocation refuses that peer until its next pull. A node that holds the loser of two concurrent joins refuses the winner once its signer is revoked, until it is replaced (by reading).
 
-**Open.** Processes that dial do not check. A forged machine at the address of a node gets the requests of clients, and so up to 4 shares of new writes, and counts as a liar. A new client learns the revocations and the joins through the very connections that it would have to judge, so it either trusts its first ones or can lock itself out of a cluster of joined nodes. `integration.TestClientTrustsAForgedJoinAtTheAddressOfADeadNode` shows it. Keys that have only expired still enrol; they can be revoked.
+**Processes that dial.** The first fix left them out, so a forged machine at the address of a node got up to 4 shares of new writes. A new client learns the revocations and the joins through the very connections that it would have to judge. It now judges an unknown join over a second pool, which is unchecked and carries no item, and only by groups that the join's provisioner does not cover. It refuses if a signer is revoked and 5 members lack the join. Requiring 5 holders instead could lock a client out, and a check in the background would leave each short-lived command exposed. A node applies its rule for callers to its dials. `integration.TestClientRefusesAForgedJoinAndUsesAnEarlierOne` has 9 forged members of one group.
+
+That costs a client up to 10 handshakes and a pull from another site before its first use of a join that its `revocation_file` lacks. It was not measured.
+
+**Bounds.** A client that gets too few answers uses the machine after at most 4 s, because the last 8 shares must answer. Keys that have only expired still enrol, since their holder chooses the time of a join; they can be revoked.

@@ -54,6 +54,7 @@ type Coordinator struct {
 	shippedLog *logship.Log
 	// follower is nil unless the coordinator is from [Open]. No relayed signature counts before its first pull.
 	follower *revocation.Follower
+	joins    *revocation.JoinChecker
 	// connections is nil in the simulation, and exchanger unless the coordinator is from [Open].
 	connections *transport.Pool
 	exchanger   *mapsync.Exchanger

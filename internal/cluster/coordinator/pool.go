@@ -45,7 +45,7 @@ func OpenExchanger(settings *config.Client) (*mapsync.Exchanger, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool, err := startPool(settings, clusterMap, credentials, nil)
+	pool, _, err := startPool(settings, clusterMap, credentials, nil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; set message_log_directory to a writable directory", err)
 	}
-	pool, err := startPool(settings, clusterMap, credentials, messageLog.ObserveSends())
+	pool, joins, err := startPool(settings, clusterMap, credentials, messageLog.ObserveSends(), follower.Denylist)
 	if err != nil {
 		return nil, errors.Join(err, messageLog.Close())
 	}
@@ -79,7 +79,7 @@ func Open(settings *config.Client) (*Coordinator, error) {
 	c.exchanger = startExchanger(settings, clusterMap, credentials, pool)
 	c.exchangeMap = c.exchanger.ExchangeMap
 	follower.StartPulls(pool)
-	c.follower = follower
+	c.follower, c.joins = follower, joins
 	authenticator := signing.NewAuthenticator(credentials)
 	authenticator.MayBeRevoked, c.authenticator = follower.MayBeRevoked, authenticator
 	return c, nil
@@ -113,6 +113,7 @@ func (c *Coordinator) Close() error {
 	c.delegate.stopBallots()
 	c.shippedLog.PrepareClose()
 	c.connections.Close()
+	c.joins.Close()
 	return c.shippedLog.Close()
 }
 
@@ -125,29 +126,42 @@ func loadFiles(settings *config.Client) (*placement.LiveMap, *identity.Credentia
 	return placement.NewLiveMap(clusterMap), credentials, err
 }
 
-func startPool(settings *config.Client, clusterMap *placement.LiveMap, credentials *identity.Credentials, observer transport.Observer) (*transport.Pool, error) {
+// startPool returns a checker of joins unless denylist is nil. The caller closes it after the pool.
+func startPool(
+	settings *config.Client, clusterMap *placement.LiveMap, credentials *identity.Credentials, observer transport.Observer,
+	denylist *revocation.Denylist,
+) (_ *transport.Pool, joins *revocation.JoinChecker, _ error) {
 	var pool *transport.Pool
 	revocations := revocation.NewList(revocation.Options{
-		Credentials: credentials, File: settings.GetRevocationFile(),
+		Credentials: credentials, File: settings.GetRevocationFile(), Denylist: denylist,
 		OnRevocation: func(replacement identity.Peer, _ *x509.Certificate) {
 			pool.RaiseIncarnation(replacement.Node, replacement.Incarnation)
 		},
 	})
 	reloadWarnings := rate.Sometimes{Interval: reloadWarningInterval}
-	pool = transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
+	options := transport.PoolOptions{
 		SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile, Observer: observer,
 		// An unwritable file costs only the knowledge across restarts.
 		OnReplacement: func(certificate *x509.Certificate) { _ = revocations.AddCertificates(certificate.Raw) },
 		OnReloadError: func(err error) {
 			reloadWarnings.Do(func() { slog.Warn("keeping the previous certificate", "error", err) })
 		},
-	})
+	}
+	if denylist != nil {
+		joins = &revocation.JoinChecker{List: revocations, Map: clusterMap, OpenPool: func() *transport.Pool {
+			return transport.NewPool(credentials, clusterMap.GetAddress, transport.PoolOptions{
+				SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile, Observer: observer,
+			})
+		}}
+		options.CheckReplacement = joins.CheckJoin
+	}
+	pool = transport.NewPool(credentials, clusterMap.GetAddress, options)
 	if err := revocations.LoadFile(); err != nil {
 		pool.Close()
-		return nil, err
+		return nil, nil, err
 	}
 	pool.StartPeriodicTask(revocation.PullInterval, func(ctx context.Context) {
 		_ = revocations.PullFromConnectedNode(ctx, pool) // The next pull asks another node.
 	})
-	return pool, nil
+	return pool, joins, nil
 }

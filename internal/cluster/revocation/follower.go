@@ -46,6 +46,8 @@ func (d *Denylist) PullFromGroup(ctx context.Context, pool *transport.Pool, grou
 type Follower struct {
 	*Denylist
 	clusterMap *placement.LiveMap
+	// avoidedRights covers the groups that f never asks.
+	avoidedRights identity.JoinRights
 	// pool is nil before [Follower.SetPool].
 	pool atomic.Pointer[transport.Pool]
 	// pulledAt is the start of the last successful pull, or nil.
@@ -193,7 +195,7 @@ func (f *Follower) rankGroups(excluded []placement.GroupID) (groups []placement.
 		connectedCounts[node.Group]++
 	}
 	groups = slices.DeleteFunc(listSourceGroups(clusterMap, f.credentials.GetPeer()), func(group placement.GroupID) bool {
-		return slices.Contains(excluded, group)
+		return slices.Contains(excluded, group) || f.avoidedRights.CoversGroup(group)
 	})
 	slices.SortStableFunc(groups, func(a, b placement.GroupID) int { return cmp.Compare(connectedCounts[b], connectedCounts[a]) })
 	return groups

@@ -59,10 +59,22 @@ func (l *List) IsUnconfirmedJoin(peer identity.Peer, certificate *x509.Certifica
 	if peer.Role != identity.RoleNode || peer.Incarnation <= 1 {
 		return false
 	}
+	return !l.holdsJoin(peer, certificate) && l.hasRevokedSigner(certificate)
+}
+
+// CheckDialedJoin is the [transport.PoolOptions.CheckReplacement] of a node, which has the rule for its callers.
+func (l *List) CheckDialedJoin(_ context.Context, peer identity.Peer, certificate *x509.Certificate) error {
+	if l.IsUnconfirmedJoin(peer, certificate) {
+		return errForgedJoin
+	}
+	return nil
+}
+
+// holdsJoin reports whether the list has the key of certificate for peer, or a later incarnation.
+func (l *List) holdsJoin(peer identity.Peer, certificate *x509.Certificate) bool {
 	known := (*l.entries.Load())[peer.Node]
-	isKnown := known.incarnation > peer.Incarnation ||
+	return known.incarnation > peer.Incarnation ||
 		known.incarnation == peer.Incarnation && GetPublicKey(known.certificate) == GetPublicKey(certificate)
-	return !isKnown && l.hasRevokedSigner(certificate)
 }
 
 func (l *List) needsWitnesses(encoded []byte) bool {

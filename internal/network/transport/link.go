@@ -202,6 +202,11 @@ func (l *link) openConnection() (*secureConn, error) {
 		if conn.peer.Role != identity.RoleNode || conn.peer.Node != l.peer.node {
 			return fmt.Errorf("server at %s is %s, expected node %s", tcpConn.RemoteAddr(), conn.peer, l.peer.node)
 		}
+		if check := l.pool.options.CheckReplacement; check != nil && conn.peer.Incarnation > 1 {
+			if err := check(l.pool.ctx, conn.peer, conn.certificate); err != nil {
+				return err
+			}
+		}
 		return l.peer.checkIncarnation(conn.peer.Incarnation)
 	})
 	if err != nil {

@@ -24,6 +24,8 @@ type PoolOptions struct {
 	// OnDisconnect runs when the established connection for PriorityControl and
 	// PriorityClient breaks or times out. It must not block.
 	OnDisconnect func(placement.NodeID)
+	// CheckReplacement, if set, can refuse a dialed node whose incarnation is above 1. It may block the dial.
+	CheckReplacement func(context.Context, identity.Peer, *x509.Certificate) error
 	// OnReplacement receives the certificate of each dialed node whose incarnation
 	// is above 1. The dial completes when it returns.
 	OnReplacement func(*x509.Certificate)

@@ -211,7 +211,7 @@ func runLife(ctx context.Context, settings *config.Node, options Options, logger
 	n.pool = transport.NewPool(credentials, n.clusterMap.GetAddress, transport.PoolOptions{
 		OnDisconnect: n.handleDisconnect, Observer: observer, SourceAddress: settings.SourceAddress, PartitionFile: settings.PartitionFile,
 		OnReplacement: n.recordReplacement, OnReloadError: n.newReloadErrorLogger(), FirstMessage: n.prepareLifeAnnouncement(),
-		CountsTraffic: true,
+		CountsTraffic: true, CheckReplacement: n.revocations.CheckDialedJoin,
 	})
 	defer n.pool.Close()
 	defer n.shippedLog.PrepareClose()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
 	"github.com/wayward-custody/sharevault/internal/cluster/config"
+	"github.com/wayward-custody/sharevault/internal/cluster/coordinator"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -21,7 +22,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/network/rpc"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 func (c *cluster) openKeyOperator() *keyadmin.Operator {
@@ -127,19 +127,40 @@ func TestRevokedKeysEnrolNoNodeAndEndNoEarlierJoin(t *testing.T) {
 	}
 }
 
-func TestClientTrustsAForgedJoinAtTheAddressOfADeadNode(t *testing.T) {
+func TestClientRefusesAForgedJoinAndUsesAnEarlierOne(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
-		stolen, dead := c.createStolenJoinKeys(), placement.NodeID{Group: 1, Member: 3}
+		stolen, joined := c.createStolenJoinKeys(), placement.NodeID{Group: 1, Member: 0}
+		c.destroyNodes(joined)
+		c.startJoinedNode(stolen.requireToken(joined, "first"))
+		c.waitUntilHealthy()
 		stolen.revokeKeys(stolen.pool.GetCredentials().GetSnapshot().Certificate, stolen.collectorKey.Certificate)
-		c.killNodes(dead)
-		server, err := transport.Listen(c.nodes[dead].settings.ListenAddress, stolen.forgeJoin(dead),
-			func(request *transport.Request) { request.Reply(codec.Encode(new(revocation.Reply))) },
-			transport.ServerOptions{})
+		// The forged machines would suffice to vouch for each other.
+		dead := listSiteNodes(1)[1:]
+		c.killNodes(dead...)
+		for _, node := range dead {
+			server, err := transport.Listen(c.nodes[node].settings.ListenAddress, stolen.forgeJoin(node), func(request *transport.Request) {
+				if protocol.Type(request.Type) == protocol.TypeRevocationOrders {
+					request.Reply(codec.Encode(new(revocation.OrderReply)))
+				} else {
+					request.Reply(codec.Encode(new(revocation.Reply)))
+				}
+			}, transport.ServerOptions{})
+			require.NoError(t, err)
+			registerCleanup(t, server.Close)
+		}
+		settings := c.createClientConfig(identity.RoleClient, "")
+		require.NoError(t, os.RemoveAll(settings.GetRevocationFile()))
+		opened, err := coordinator.Open(settings)
 		require.NoError(t, err)
-		registerCleanup(t, server.Close)
-		_, pool := c.openConfiguredPool(c.createClientConfig(identity.RoleClient, ""))
-		err = rpc.CallNode(t.Context(), pool, dead, transport.PriorityClient, new(revocation.Request), new(revocation.Reply))
-		knownbugtest.ExpectSymptom(t, "k20-revoked-keys-enrol-nodes", err == nil, "the call of the forged node returned %v", err)
+		registerCleanup(t, func() { require.NoError(t, opened.Close()) })
+		callNode := func(node placement.NodeID) error {
+			return rpc.CallNode(t.Context(), opened.GetPool(), node, transport.PriorityClient, new(revocation.Request), new(revocation.Reply))
+		}
+		for _, node := range dead {
+			require.ErrorContains(t, callNode(node), "a revoked key has enrolled this server")
+			require.Less(t, opened.GetPool().GetIncarnation(node), placement.Incarnation(2))
+		}
+		require.NoError(t, callNode(joined))
 	})
 }
 
