@@ -48,7 +48,7 @@ func TestManyLoginsAfterARevocationAllGetValidTokens(t *testing.T) {
 }
 
 func TestRaisedMaximumTTLRevivesNoToken(t *testing.T) {
-	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+	runWithCluster(t, []int{4}, func(_ *testing.T, f *fixture) {
 		gateway := f.startGateway(0)
 		ended := f.logIn(gateway)
 		f.setRole(Role{Name: f.role.Name, Method: MethodAppRole, TTL: testTTL / 4, MaxTTL: testTTL / 4})
