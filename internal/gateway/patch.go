@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayward-custody/sharevault/client"
@@ -162,16 +163,18 @@ func (e *exchange) applyPatch(patch writeRequest) (versionState, error) {
 
 // putPatched checks the settings of the mount just before the proposal, because no revision covers them.
 func (e *exchange) putPatched(value []byte, revision client.Revision, hasCAS bool) (client.Metadata, error) {
+	var lacksCAS atomic.Bool
 	ctx, cancel := coordinator.WithCallerCheck(e.request.Context(), func(ctx context.Context) error {
 		policy, err := e.store.GetPolicy(ctx, client.MaxPolicyAge)
 		if err == nil && policy.RequiresCAS && !hasCAS {
+			lacksCAS.Store(true)
 			return client.ErrCASRequired
 		}
 		return err
 	})
 	defer cancel()
 	metadata, err := e.store.PutIf(ctx, e.path, value, client.RequireRevision(revision))
-	if errors.Is(err, client.ErrUnavailable) && errors.Is(context.Cause(ctx), client.ErrCASRequired) {
+	if errors.Is(err, client.ErrUnavailable) && lacksCAS.Load() {
 		err = client.ErrCASRequired
 	}
 	return metadata, err

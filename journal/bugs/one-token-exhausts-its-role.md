@@ -10,6 +10,8 @@
 
 **Tests.** `gateway.TestNewRequestEvictsAStalledOneOfItsAccount`, `login.TestFullRoleAcceptsTheChangesOfAnotherCredential`.
 
+With 2,200 stalled HTTP/2 uploads under the reader's own token, a real gateway refused 0 of 10 reads in each of three runs, against 10 of 10 at 32ddcf31.
+
 **Cost.** An account can hold twice its requests for a second, and a role twice its entries. A token's ID has 56 random bits, not 64.
 
 **Bound.** A thief still blocks these two calls for [the holders of its own credential](../../docs/reference/threat-model.md#what-no-revocation-can-do), and one with many subjects for more. A flood of complete requests needs `--rate-limit`.

@@ -8,7 +8,12 @@
 
 **What failed.** The first version had no rule for late ClientHellos. In a storm it then fed itself, because faster accepts make a starved caller later still: an instrumented build discounted 26, 1,018 and 1,155 connections in three runs.
 
-@STORM@
+**Result.** The script failed 0, 0 and 1 of 48 checks, against 17 at 32ddcf31 in one run. In storms, the instrumented final version discounted no connection in three runs. Those had 40 nodes on 2 vCPUs of a busy machine, and the generator on 1, with `bench --http --unbounded-dials --timeout 2s` for 10 s from a cold start:
+
+|Reads served, %|1,500 a second|3,000 a second|
+|-|-|-|
+|32ddcf31|86, 88, 99.9|37, 23, 36|
+|With the fix; a linter ran on the same cores during the first run|13, 99.98, 97|2, 26, 42|
 
 **Tests.** `gateway.TestSilentConnectionsDoNotDelayTheOthersOfABusyGateway`, `TestCallersThatLackCPUTimeKeepTheLowRate`, `TestCallerThatStallsAgainKeepsTheLowRate`.
 
