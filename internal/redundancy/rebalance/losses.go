@@ -26,6 +26,16 @@ func selectLostMoves(clusterMap *placement.Map, plan []placement.PlannedMove) []
 	return selectBatch(moves, len(moves))
 }
 
+// omitBlockingMoves returns the moves of clusterMap, without those of the key ranges that have two removed groups.
+//
+// Invariant: each key range has a write quorum before a rebuild starts, because that waits for ballots. A move from
+// before the loss keeps its key range from replacing a lost group, so it ends first.
+func omitBlockingMoves(clusterMap *placement.Map) []placement.Move {
+	return slices.DeleteFunc(slices.Clone(clusterMap.Moves), func(move placement.Move) bool {
+		return countRemovedPrimaries(clusterMap, move.Range) >= maxLostGroupCount
+	})
+}
+
 // startLostMoves starts some or all of moves. A move ends the failover of its key range, which then refuses writes
 // until the target votes. Such moves therefore start in batches.
 func (r *runner) startLostMoves(ctx context.Context, moves []placement.PlannedMove) error {

@@ -200,6 +200,13 @@ func (r *runner) moveRanges(ctx context.Context) error {
 		if err := r.finishMoves(ctx); err != nil {
 			return err
 		}
+		if unfinished := omitBlockingMoves(r.current); len(unfinished) < finishedCount {
+			if err := r.startMoves(ctx, unfinished, nil); err != nil {
+				return err
+			}
+			r.updateReport(func(report *Report) { report.FinishedMoveCount += finishedCount - len(unfinished) })
+			continue
+		}
 		if slices.ContainsFunc(plan, func(move placement.PlannedMove) bool { return r.current.IsRemoved(move.From) }) {
 			plan = nil // The next round starts the lost moves that waited for this batch.
 			if err := r.rebuildFirstStripes(ctx); err != nil {

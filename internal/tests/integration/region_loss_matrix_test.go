@@ -95,3 +95,21 @@ func (c *failoverCluster) loseRegionDuringMoves(hasInherited, hasUnmergedRegion 
 		})
 	}
 }
+
+// The rebuild waits for ballots, such as that of an undecided put, and can take hours.
+func TestEachKeyRangeHasAWriteQuorumBeforeTheRebuildOfALostRegion(t *testing.T) {
+	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
+		secrets, operator := c.selectPairSecrets(c.createSecrets("moving", 12, smallSecretSize), 4, 5), c.newMapOperator()
+		operator.publishChange(func(next *placement.Map) { moveOtherStripe(next, secrets) })
+		operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool { return report.Phase == rebalance.PhaseMoving })
+		c.killNodes(listSitesNodes(4, 5)...)
+		operator.runUntil(lostRegion, func(report *rebalance.Report) bool { return report.Phase == rebalance.PhaseRebuilding })
+		for index, primaries := range c.clusterMap.Ranges {
+			require.Less(t, c.clusterMap.SelectRemovedStripes(primaries).Count(), 2, "key range %d", index)
+		}
+		secrets = secrets.generateNextVersions()
+		c.writeSecrets(c.client, secrets)
+		operator.runUntil(rebalance.Change{}, nil)
+		c.verifySecrets(c.client, secrets)
+	})
+}
