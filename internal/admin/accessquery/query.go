@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -26,9 +27,10 @@ const (
 	// maxRecordDelay bounds that time for each read in a covered interval. The read may have awaited its segment
 	// and its block, and its time is rounded up.
 	maxRecordDelay = recordDelay + readlog.MaxBlockInterval + time.Second
-	// maxShareLag bounds the time by which the record of a share follows that of the outcome of its request. It adds
-	// the clock skew that the audit permits.
-	maxShareLag = recordDelay + 5*time.Second
+	// maxClockSkew is the largest between a node and a gateway that causes no gap.
+	maxClockSkew = 5 * time.Second
+	// maxShareLag bounds the time by which the record of a share follows that of the outcome of its request.
+	maxShareLag = recordDelay + maxClockSkew
 	// gatewayPrefix starts the name of each certificate that `init` issues to a gateway.
 	gatewayPrefix = "gateway-"
 )
@@ -163,30 +165,56 @@ func hasTimeNear(sortedTimes []time.Time, target time.Time) bool {
 	return index < len(sortedTimes) && !sortedTimes[index].After(target.Add(matchMargin))
 }
 
-// listRequestTimes returns the sorted times of records by the name of their gateway. It omits the requests without
-// a start, which have not reached the nodes.
-func listRequestTimes(records []accesslog.Record) map[string][]time.Time {
-	gatewaysByRequest, timesByGateway := map[string]string{}, map[string][]time.Time{}
-	for _, record := range records {
-		if record.Gateway != "" {
-			gatewaysByRequest[record.Request] = record.Gateway
-		}
-	}
-	for _, record := range records {
-		if gateway, hasStart := gatewaysByRequest[record.Request]; hasStart {
-			timesByGateway[gateway] = append(timesByGateway[gateway], record.Time)
-		}
-	}
-	for _, times := range timesByGateway {
-		slices.SortFunc(times, time.Time.Compare)
-	}
-	return timesByGateway
+// gatewayRequests holds the requests of one gateway that have reached the nodes.
+type gatewayRequests struct {
+	// periods runs from the start of each request to its outcome, and is sorted by the start.
+	periods []Period
+	// latestEnds holds for each index the latest end among the periods up to it.
+	latestEnds []time.Time
+	// lastRecordTime is that of the last record of any of them.
+	lastRecordTime time.Time
 }
 
-// hasRequestFor reports whether one of a gateway's sortedTimes can have caused a share at sentAt. A share after
-// the last of them shows that the log was copied too early.
-func hasRequestFor(sortedTimes []time.Time, sentAt time.Time) bool {
-	return hasTimeNear(sortedTimes, sentAt) && sentAt.Sub(sortedTimes[len(sortedTimes)-1]) <= maxShareLag
+// listGatewayRequests is indexed by the name of the gateway. A request without an outcome lasts matchMargin.
+func listGatewayRequests(records []accesslog.Record) map[string]*gatewayRequests {
+	starts, outcomeTimes := map[string]accesslog.Record{}, map[string]time.Time{}
+	for _, record := range records {
+		if record.Gateway != "" {
+			starts[record.Request] = record
+		} else {
+			outcomeTimes[record.Request] = record.Time
+		}
+	}
+	gateways := map[string]*gatewayRequests{}
+	for request, start := range starts {
+		if gateways[start.Gateway] == nil {
+			gateways[start.Gateway] = new(gatewayRequests)
+		}
+		requests, endedAt := gateways[start.Gateway], outcomeTimes[request]
+		requests.lastRecordTime = slices.MaxFunc([]time.Time{requests.lastRecordTime, start.Time, endedAt}, time.Time.Compare)
+		requests.periods = append(requests.periods, Period{start.Time, cmp.Or(endedAt, start.Time.Add(matchMargin))})
+	}
+	for _, requests := range gateways {
+		slices.SortFunc(requests.periods, func(a, b Period) int { return a.First.Compare(b.First) })
+		var covered Period
+		for _, period := range requests.periods {
+			covered.addTime(period.Last)
+			requests.latestEnds = append(requests.latestEnds, covered.Last)
+		}
+	}
+	return gateways
+}
+
+// hasRequestFor reports whether a request can have caused a share at sentAt. A share after the last record shows
+// that the log was copied too early. A nil r has no request.
+func (r *gatewayRequests) hasRequestFor(sentAt time.Time) bool {
+	if r == nil || sentAt.Sub(r.lastRecordTime) > maxShareLag {
+		return false
+	}
+	startedCount := sort.Search(len(r.periods), func(index int) bool {
+		return r.periods[index].First.After(sentAt.Add(maxClockSkew))
+	})
+	return startedCount > 0 && sentAt.Sub(r.latestEnds[startedCount-1]) <= maxShareLag
 }
 
 // checkGatewayReads reports the shares whose reader the evidence does not name: those for a gateway without a
@@ -199,12 +227,12 @@ func (r *Report) checkGatewayReads(reads []nodeRead, records []accesslog.Record)
 		}
 	}
 	slices.SortFunc(namedTimes, time.Time.Compare)
-	timesByGateway, unexplained := listRequestTimes(records), map[readlog.Reader]Period{}
+	gateways, unexplained := listGatewayRequests(records), map[readlog.Reader]Period{}
 	for _, read := range reads {
-		requestTimes := timesByGateway[read.Reader.Name]
-		isGateway := requestTimes != nil || strings.HasPrefix(read.Reader.Name, gatewayPrefix)
+		requests := gateways[read.Reader.Name]
+		isGateway := requests != nil || strings.HasPrefix(read.Reader.Name, gatewayPrefix)
 		isUnexplained := read.Reader.IsDegraded && !hasTimeNear(namedTimes, read.Time) ||
-			isGateway && !hasRequestFor(requestTimes, read.Time)
+			isGateway && !requests.hasRequestFor(read.Time)
 		if period := unexplained[read.Reader]; isUnexplained && r.includesRead(&read) {
 			period.addTime(read.Time)
 			unexplained[read.Reader] = period
