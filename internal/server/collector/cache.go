@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/wayward-custody/sharevault/internal/audit"
 )
 
 const (
@@ -89,7 +91,8 @@ func (c *copyCache) isDiscardable(file string) bool {
 		return false
 	}
 	entry := c.getEntry(file)
-	return !entry.isPinned && time.Since(entry.retainedAt) < retentionClaimTimeout
+	// The segment of a silent client is pruned as consumed, and can still be continued.
+	return !entry.isPinned && entry.consumedSize != audit.WholeSegment && time.Since(entry.retainedAt) < retentionClaimTimeout
 }
 
 // recordReadSizes is [audit.Continuous.AfterSave].

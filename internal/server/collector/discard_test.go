@@ -203,6 +203,20 @@ func TestSegmentIsRefusedAfterADiscardOfItsPredecessor(t *testing.T) {
 	require.Equal(t, http.StatusOK, putSegment(1, "&generation="+c.storage.cache.generation))
 }
 
+func TestDeferredSenderLearnsOfADiscard(t *testing.T) {
+	c := newAuditingCollector(t)
+	name, content := c.fixture.createSegment(testClient, t.TempDir())
+	header, err := msglog.ReadFrames(nil, 0, strings.NewReader(content), 1)
+	require.NoError(t, err)
+	offset := len(header.Data)
+	c.putFrames(name, 0, content[:offset], "&retained&backlog")
+	require.Positive(t, c.discardAllFrames())
+	c.storage.lateLogs.cutoff = header.Header.Certificate.NotBefore
+	statusCode, reply := c.putFrames(name, offset, content[offset:], "&retained&backlog")
+	require.Equal(t, http.StatusOK, statusCode, reply)
+	require.Contains(t, reply, `"size":0`)
+}
+
 func TestLastRoundOfAClientNeedsNoAudit(t *testing.T) {
 	c, directory := newAuditingCollector(t), t.TempDir()
 	c.fixture.waitUntil("no local segment remains", func() bool {
@@ -219,6 +233,9 @@ func TestBallastFreesAFullDiskAndReturns(t *testing.T) {
 	copies.space.getSpace = func(string) (int64, int64, error) {
 		return usableBytes - getFileSize(copies.ballastFile), totalBytes, nil
 	}
+	require.NoError(t, os.WriteFile(copies.ballastFile, make([]byte, maxBallastSize), 0o600))
+	require.NoError(t, copies.adjustBallast())
+	require.NoFileExists(t, copies.ballastFile, "it is from a larger disk")
 	for range 2 {
 		usableBytes = totalBytes
 		require.NoError(t, copies.adjustBallast())

@@ -122,10 +122,14 @@ func (s *server) appendFrames(sender identity.Peer, request *http.Request, body 
 func (s *server) storeFrames(
 	sender identity.Peer, segment msglog.Segment, offset int64, frames []byte, query url.Values,
 ) (size int64, err error) {
-	if len(frames) == 0 {
+	file, admitted := s.storage.getCopyFile(sender, segment), frames
+	switch {
+	case len(frames) == 0 && s.storage.cache.isConsumed(file, offset):
+		return offset, nil // The copy may be pruned.
+	case len(frames) == 0 || getFileSize(file) < offset:
+		// A deferral of these frames must not hide from their sender that earlier ones are discarded.
 		return s.storage.appendFrames(sender, segment, offset, nil)
 	}
-	file, admitted := s.storage.getCopyFile(sender, segment), frames
 	senderSize, sizeErr := strconv.ParseInt(query.Get(logship.SizeParameter), 10, 64)
 	isPaced := query.Has(logship.BacklogParameter)
 	var unfinishedFrom time.Time
@@ -137,8 +141,16 @@ func (s *server) storeFrames(
 			return 0, err
 		}
 	}
-	size, err = s.storage.appendFrames(sender, segment, offset, admitted)
-	if len(admitted) == len(frames) && (errors.Is(err, errReserve) || err == nil && size < senderSize) {
+	isInWindow := len(admitted) == len(frames)
+	if isPaced && s.storage.space.isShort(s.storage.directory) {
+		admitted, err = s.storage.skews.selectFrames(getSenderName(sender), admitted, offset)
+	}
+	if err == nil {
+		size, err = s.storage.appendFrames(sender, segment, offset, admitted)
+	}
+	if err == nil && size >= senderSize {
+		s.storage.skews.finishUpload(getSenderName(sender))
+	} else if isInWindow && (err == nil || errors.Is(err, errReserve) || errors.Is(err, errAhead)) {
 		_, unfinishedFrom = msglog.FindFrameAfter(frames, offset, time.Time{})
 	}
 	if err == nil && sizeErr == nil {

@@ -23,7 +23,7 @@ const (
 	// The ballast lets the database open and renew its snapshot on a disk that has no other byte to free.
 	ballastFileName = "ballast"
 	ballastDivisor  = 16
-	maxBallastSize  = 16 << 20
+	maxBallastSize  = 4 << 20
 )
 
 // reclaimSpace frees the ballast and the frames that the next round could not afford. It may run during a round.
@@ -85,7 +85,8 @@ func (s *storage) adjustBallast() error {
 	}
 	availableBytes, reserveSize := s.space.measureSpace(s.directory)
 	switch size := min(reserveSize/ballastDivisor, maxBallastSize); {
-	case availableBytes < max(size, minAuditSpace):
+	// A data directory can move to a smaller disk.
+	case availableBytes < max(size, minAuditSpace) || getFileSize(s.ballastFile) > size:
 		return os.RemoveAll(s.ballastFile)
 	case getFileSize(s.ballastFile) < size && availableBytes-size > reserveSize:
 		// A file system may compress zeros.

@@ -56,6 +56,7 @@ type storage struct {
 	pacer       *backlogPacer
 	cache       *copyCache
 	uploads     uploadTable
+	skews       skewGuard
 	lateLogs    lateLogGuard
 	// logBytes is the size of all copies after the last round.
 	logBytes atomic.Int64
@@ -132,8 +133,6 @@ func (s *storage) appendFrames(sender identity.Peer, segment msglog.Segment, off
 		if err != nil {
 			return 0, err
 		}
-	} else if s.cache.isConsumed(segment.File, offset) {
-		return offset, nil // The copy may be pruned.
 	}
 	// After an error, the next request verifies the file again.
 	known := log.copies[segment.File]
