@@ -198,6 +198,7 @@ func (a *auditor) addChain(copies []msglog.Segment) (err error) {
 			state.StartedAt = getChainStart(segment.Chain)
 		}
 		if state.Owner, err = a.verifyHeader(header); err == nil {
+			state.StartedAt = a.getStartTime(state.Owner, state.StartedAt)
 			state.EndedAt = state.StartedAt
 			state.IsFirstRead = a.round != nil && getChainStart(segment.Chain) > a.round.LastDroppedChainStart
 			a.chains[segment.Chain] = &chain{chainState: state, id: segment.Chain}
@@ -424,13 +425,20 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 		resumeAt, scan.state.Epochs = header.Start, epochTracker{IsUnknown: true}
 	}
 	start := reader.GetSummary().End
-	isResumed := resumeAt == start
+	isResumed, headerTime := resumeAt == start, header.UnixMicroseconds
+	if s.isInFuture(headerTime) {
+		headerTime = 0
+	}
 	visitPosition := func(position msglog.Position) {
 		for _, required := range current.anchors[position.BlockCount] {
 			required.isFound = required.isFound || required.position == position
 		}
 		if isNew = isResumed; isNew {
-			scan.state.End, scan.state.EndedAt = position, max(reader.GetSummary().UnixMicroseconds, header.UnixMicroseconds)
+			scan.state.End = position
+			// The header bounds the time of its blocks from below, unless its clock was ahead.
+			if endedAt := reader.GetSummary().UnixMicroseconds; !s.isInFuture(endedAt) {
+				scan.state.EndedAt = max(endedAt, headerTime)
+			}
 		}
 		isResumed = isResumed || position == resumeAt
 	}
@@ -441,7 +449,7 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 			continue
 		}
 		s.visitRecord()
-		if s.round != nil && reader.IsAtBlockEnd() && current.isPastReadLimit(scan.state.EndedAt) {
+		if s.round != nil && reader.IsAtBlockEnd() && current.isPastReadLimit(reader.GetSummary().UnixMicroseconds) {
 			scan.isPaused = true
 			break
 		}

@@ -223,6 +223,7 @@ func (a *auditor) findExclusion(subject party, from uint64) (leftAt uint64) {
 // those that the proof awaits. isFinal is false if the log of some member may still arrive.
 func (a *auditor) listUnloggedMembers(group placement.GroupID, record *epochRecord) (unlogged []party, isFinal bool) {
 	isFinal = true
+	var unpromised []party
 	for member := range (record.Event.Members &^ record.Closed).All() {
 		node := getNodeParty(placement.NodeID{Group: group, Member: member}, record.Event.Incarnations[member])
 		lives, instant := a.lives[node.getSubject()], record.InstalledAt
@@ -237,11 +238,39 @@ func (a *auditor) listUnloggedMembers(group placement.GroupID, record *epochReco
 			state == logComplete && !a.isTailLost(lives[index])) {
 			continue
 		}
+		if index < 0 && state == logComplete && a.isLogUnbrokenAt(node, instant) {
+			unpromised = append(unpromised, node)
+			continue
+		}
 		if isFinal = isFinal && state == logComplete; state != logAwaited {
 			unlogged = append(unlogged, node)
 		}
 	}
+	// They have sent nothing, but can have received from a member whose log is lost.
+	if len(unlogged) > 0 {
+		unlogged = append(unlogged, unpromised...)
+	}
 	return unlogged, isFinal
+}
+
+// isLogUnbrokenAt reports whether the log of node can have lost no record near instant.
+//
+// Invariant: a member sends no material before its promise is durable. One whose unbroken log lacks a promise has
+// stopped before that, as on a full disk or in a power loss, and has sent nothing in that epoch.
+func (a *auditor) isLogUnbrokenAt(node party, instant uint64) bool {
+	subject, earliest := node.getSubject(), a.subtractMargin(instant)
+	isNear := func(lost gap) bool {
+		return lost.Subject == subject && lost.From <= instant+a.margin && earliest <= lost.Until
+	}
+	retired := a.round.getRetirement(subject)
+	isForgotten := max(retired.LostUntil, retired.UnlinkedAt) > earliest || a.round != nil && a.round.ForgottenGapsUntil > earliest
+	if isForgotten || a.findIncarnation(subject, instant) != node.Incarnation || slices.ContainsFunc(a.undeclaredParts, isNear) {
+		return false
+	}
+	return !slices.ContainsFunc(a.listUnknownIntervals(node.Node), func(unknown unknownInterval) bool {
+		// The end of a running log is always unknown, and a later round sees its loss.
+		return isNear(unknown.gap) && (!unknown.isAwaited || unknown.From <= instant)
+	})
 }
 
 // concludeEpochs lowers the claims for each active epoch that two members have not logged

@@ -41,6 +41,8 @@ type fixture struct {
 	groupCount                     int
 	// checkpoints maps a party to its last *msglog.Checkpoint.
 	checkpoints sync.Map
+	// clockOffsets maps a party to the time.Duration by which its clock is ahead.
+	clockOffsets sync.Map
 }
 
 var testClient = party{Role: identity.RoleClient, Name: "test"}
@@ -107,6 +109,10 @@ func (f *fixture) openLog(owner party) {
 		Directory: f.getLogDirectory(owner), Credentials: f.issueCredentials(owner), LinksPredecessor: owner.isNode(), SegmentSize: f.segmentSize,
 		CheckpointInterval: cmp.Or(f.checkpointInterval, time.Hour), SegmentAge: f.segmentAge,
 		OnCheckpoint: func(signed *msglog.Checkpoint) { f.checkpoints.Store(owner, signed) },
+		Clock: func() time.Time {
+			offset, _ := f.clockOffsets.LoadOrStore(owner, time.Duration(0))
+			return time.Now().Add(offset.(time.Duration))
+		},
 	})
 	require.NoError(f.t, err)
 }

@@ -93,10 +93,7 @@ type round struct {
 // isPersistent reports whether the defect with key has been found by consecutive rounds for the grace
 // period. A file can be missing from one listing, and a statement can follow the log that needs it.
 func (r *round) isPersistent(key any) bool {
-	r.noticeMutex.Lock()
-	defer r.noticeMutex.Unlock()
-	noticedAt, isNoticed := r.previousNotices[key]
-	r.notices[key] = cmp.Or(noticedAt, time.Now())
+	noticedAt, isNoticed := r.getNoticeTime(key)
 	return isNoticed && time.Since(noticedAt) >= r.gracePeriod
 }
 

@@ -147,6 +147,7 @@ func findSegmentEnd(copies []msglog.Segment, subject party) (end msglog.Position
 			continue
 		}
 		if getParty(reader.GetHeader().Owner).getSubject() == subject {
+			_, err = reader.SkipReleasedBlocks(never)
 			for record := new(msglog.Record); err == nil; {
 				err = reader.ReadRecord(record)
 			}
@@ -169,6 +170,8 @@ func verifyCertificate(certificate *x509.Certificate, authorities *x509.CertPool
 	// A process keeps signing its chain with the certificate that it started with.
 	if instant.After(certificate.NotAfter) {
 		instant = certificate.NotAfter
+	} else if instant.Before(certificate.NotBefore) {
+		instant = certificate.NotBefore // Its clock is behind.
 	}
 	if err := identity.VerifyCertificate(authorities, certificate, x509.ExtKeyUsageClientAuth, instant); err != nil {
 		return identity.Peer{}, err

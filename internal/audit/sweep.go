@@ -114,8 +114,22 @@ func (e *evaluator) isWriteObsolete(value []byte) (bool, error) {
 		return e.round.getLogState(*node, quietAt) != logComplete ||
 			e.findTailDeclaration(subject) != never && e.findLastEvidence(subject, never) < quietAt
 	}
-	return !slices.ContainsFunc(w.holdings, func(held holding) bool { return isIncomplete(&held.holder) }) &&
+	isAwaited := func(held holding) bool {
+		return isIncomplete(&held.holder) || held.flags.containsAll(lacksReceipt) && e.mayHaveBufferedPayload(&held.holder, quietAt)
+	}
+	return !slices.ContainsFunc(w.holdings, isAwaited) &&
 		!slices.ContainsFunc(w.transfers, func(t transfer) bool { return isIncomplete(&t.receiver) }), nil
+}
+
+// mayHaveBufferedPayload reports whether node can still log a payload that arrived before arrivedAt. A process
+// that resumes after a pause signs a checkpoint before it has read its connections.
+func (a *auditor) mayHaveBufferedPayload(node *party, arrivedAt uint64) bool {
+	lives := a.lives[node.getSubject()]
+	if len(lives) == 0 || a.isReplaced(node) {
+		return false
+	}
+	last := lives[len(lives)-1]
+	return !last.IsFinished && max(last.StartedAt, last.ReceivedFrom) < arrivedAt
 }
 
 // hasEnoughItems reports whether the unerased items of e.write suffice for a repair or a rebuild.

@@ -257,6 +257,8 @@ func (e *evaluator) checkTransfer(t *transfer) {
 		e.counts.UnsentCount++
 		e.write.hasInferredSend = e.write.hasInferredSend || !t.sender.isNode()
 		t.evidence |= evidenceSent
+	case e.maySendBeInTransit(t.sender, e.write.id):
+		e.write.awaitLog(t.sender, t.unixMicroseconds)
 	case e.round == nil && (e.mayBeInReplacedTail(&t.sender, t.unixMicroseconds) ||
 		e.mayBeInDeficientPart(t.sender, t.unixMicroseconds) || e.mayBeInClientTail(t.sender, t.unixMicroseconds)):
 		e.addOverlap(allClaims[:len(allClaims)-1], t.unixMicroseconds,

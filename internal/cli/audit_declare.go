@@ -48,7 +48,7 @@ func newAuditDeclareCommand(flags *logFlags) *cobra.Command {
 			if err == nil {
 				_, err = fmt.Fprintln(command.OutOrStdout(), file)
 			}
-			if err == nil && declaration.IsLoss && len(settings.CollectorAddresses) > 0 {
+			if err == nil && len(settings.CollectorAddresses) > 0 {
 				err = shipStatement(command, settings, file)
 			}
 			return err

@@ -10,6 +10,6 @@
 
 **Cost.** The gap also covers the time for which the node was cleanly stopped. A loss of another log near that stop lowers the claims until the node's log arrives.
 
-**Leads.** Audits of the same logs without a state violate `matching`, because the collector has pruned the segment of an operator; pruned logs need the state. By reading, an audit without a state can report a gap for a node that was declared lost before `--until`, if the log of its later replacement is absent.
+**Leads.** Audits of the same logs without a state violate `matching`, because the collector has pruned the segment of an operator; pruned logs need the state. By reading, an audit without a state can report a gap for a node that was declared lost before `--until`, if the log of its later replacement is absent. That gap is the right verdict: the other logs show a run whose log the audit was not given, and cannot show that no earlier one began before `--until`.
 
 **Test.** `audit.TestOverdueGapStartsAtTheEndOfTheLastChain` fails without the fix.

@@ -75,6 +75,9 @@ func openChainFiles(options Options) (*chainFiles, error) {
 	options.SegmentAge = cmp.Or(options.SegmentAge, DefaultSegmentAge)
 	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, DefaultCheckpointInterval)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Clock == nil {
+		options.Clock = time.Now
+	}
 	if options.createFile == nil {
 		options.createFile = createSegmentFile
 	}
@@ -82,7 +85,7 @@ func openChainFiles(options Options) (*chainFiles, error) {
 		options.getSpace = diskio.GetSpace
 	}
 	f := &chainFiles{options: options, signedAt: time.Now()}
-	binary.BigEndian.PutUint64(f.position.Chain[:], uint64(time.Now().UnixNano()))
+	binary.BigEndian.PutUint64(f.position.Chain[:], uint64(options.Clock().UnixNano()))
 	_, _ = rand.Read(f.position.Chain[8:]) // It never fails.
 	f.signer = options.Credentials.GetSnapshot()
 	f.header.certificateDER = f.signer.Certificate.Raw
@@ -152,7 +155,7 @@ func (f *chainFiles) attemptWrite(payload []byte, peers []identity.Peer, needsSy
 
 func (f *chainFiles) appendBlock(payload []byte) {
 	if len(payload) > 0 {
-		f.unsynced = appendFrame(f.unsynced, &f.hash, uint64(time.Now().UnixMicro()), payload)
+		f.unsynced = appendFrame(f.unsynced, &f.hash, uint64(f.options.Clock().UnixMicro()), payload)
 		f.position.BlockCount, f.position.Hash = f.position.BlockCount+1, f.hash
 	}
 }
@@ -204,7 +207,7 @@ func (f *chainFiles) startSegment(peers []identity.Peer) error {
 		return err
 	}
 	now := time.Now()
-	f.header.Start, f.header.UnixMicroseconds = f.position, uint64(now.UnixMicro())
+	f.header.Start, f.header.UnixMicroseconds = f.position, uint64(f.options.Clock().UnixMicro())
 	data, hash := encodeHeader(&f.header, f.signer)
 	file, err := f.options.createFile(f.options.Directory, formatSegmentName(f.position.Chain, f.header.SegmentIndex), data)
 	if err != nil {

@@ -59,6 +59,8 @@ type Options struct {
 	// CallWitness, if set, returns once a node other than the writer and receiver has logged request.
 	CallWitness func(ctx context.Context, receiver placement.NodeID, request *WitnessRequest) error
 	Logger      *slog.Logger
+	// Clock, if set, replaces [time.Now] for the times in the log.
+	Clock func() time.Time
 
 	// createFile replaces createSegmentFile.
 	createFile func(directory, name string, header []byte) (segmentFile, error)

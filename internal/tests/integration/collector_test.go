@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,16 @@ func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
 	require.GreaterOrEqual(t, report.History.WriteCount, int64(40))
 	require.Equal(t, audit.StatusReconstructed, report.GetClaim(audit.ClaimSecrecy).Status)
 	b.verifyAccessQuery(startedAt, restartedAt)
+}
+
+func TestStoppedStatementReachesTheCollector(t *testing.T) {
+	b := buildBinary(t)
+	b.runDevUp("--sites", "4")
+	b.expectExitCode(exitSuccess, "dev", "kill", "node:1/0/2")
+	b.expectExitCode(exitSuccess, "audit", "declare", "--node", "1/2", "--stopped")
+	statements := filepath.Join(b.directory, "data", "collector-0", msglog.CollectedDirectoryName, "statements")
+	// A local cluster also has the command's own file there. The collector names its copy by a digest.
+	require.Len(t, listMatchingFiles(t, statements, strings.Repeat("[0-9a-f]", 32)+logship.StatementExtension), 1)
 }
 
 // removeCollector leaves a stopped local cluster as a release without collectors created it.
