@@ -52,6 +52,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [One slot for each spare, against a liar and against rollbacks](one-slot.md)
 - [The witnesses of a lease](lease-quorum.md)
 - [Epoch agreement and failure detection](epochs.md)
+- [Slow disks and liars that stall a round](stalled-rounds.md)
 - [Rebuild across sites](rebuild.md)
 - [Rebuild without an operator](automatic-rebuild.md)
 - [Repair of retained versions](repair-of-retained-versions.md)

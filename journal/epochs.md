@@ -70,7 +70,7 @@ Incarnation floors rise at the promise, not at installation. If only one member 
 
 ## Detailed rules
 
-These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes.
+These are the special cases, timers and arguments of the design at 55ce7038, which the manual only summarizes. [Save levels and suspects](stalled-rounds.md) have since replaced the rules for slow disks and lying members.
 
 ### Guarantees
 

@@ -9,6 +9,6 @@
 
 **Cause.** The estimate of a save is limited to 10 s, and so the timeout to about 30 s. Above that, the earlier livelock returns: each round has an overdue member, and is abandoned for the next.
 
-**Open.** No fix was attempted. A higher limit only moves the threshold, and delays the exclusion of a stalled disk among slow ones by as much. With such disks a put would exceed its default timeout even in an active epoch.
+**Fix.** The timeout is gone. Members report the logarithm of the duration of their saves, and lists are compared by it. [The design](../stalled-rounds.md) has the options and costs.
 
-**Test.** `membership.TestSavesAboveTheMaximumTimeoutPreventAnEpoch` is expected to fail.
+**Tests.** `membership.TestSavesOfAnyDurationLeadToAnEpoch`, which expected the failure before.

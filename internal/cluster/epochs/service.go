@@ -54,6 +54,9 @@ type Service struct {
 	pieceKeys     atomic.Pointer[keyRing]
 	savedSequence atomic.Uint64
 
+	// loggedSuspect belongs to runMachine.
+	loggedSuspect placement.MemberSet
+
 	mutex        sync.Mutex // guards packets and disconnected
 	packets      []membership.Packet
 	disconnected placement.MemberSet
@@ -234,6 +237,10 @@ func (s *Service) applyOutput(output *membership.Output) {
 	if output.RoundError != nil {
 		s.options.Logger.Warn("key agreement failed", "error", output.RoundError)
 	}
+	for member := range (output.Suspect &^ s.loggedSuspect).All() {
+		s.options.Logger.Warn("excluding a suspect, because the group has had no active epoch", "member", member)
+	}
+	s.loggedSuspect = output.Suspect
 }
 
 func (s *Service) publishView(installed *membership.View) {

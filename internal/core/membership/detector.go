@@ -99,9 +99,6 @@ func (d *detector) recordHeartbeat(member placement.MemberIndex, incarnation pla
 	} else if isSameLife && p.isProbed {
 		p.delay.addSample(d.now - p.probedAt)
 	}
-	if h.isSaveOverdue && !p.heartbeat.isSaveOverdue {
-		d.recordFailure(p)
-	}
 	p.incarnation, p.heartbeat, p.heardAt = incarnation, *h, d.now
 	p.isReachable, p.isProbed, p.isOverdue = true, false, false
 	if p.isDisconnected && isSameLife {
@@ -178,16 +175,12 @@ func (d *detector) recordFailure(p *peer) {
 }
 
 // getAccepted returns this member and its reachable peers, without those that
-// have a stalled disk or a backoff, unless an active epoch needs them.
+// have a backoff, unless an active epoch needs them.
 func (d *detector) getAccepted() placement.MemberSet {
 	accepted := d.selectPeers(func(*peer) bool { return true }).Add(d.self)
-	for _, excluded := range []placement.MemberSet{
-		d.selectPeers(func(p *peer) bool { return p.heartbeat.isSaveOverdue }),
-		d.selectPeers(func(p *peer) bool { return d.now < p.excludedUntil }),
-	} {
-		if remaining := accepted &^ excluded; remaining.Count() >= placement.MinActiveMemberCount {
-			accepted = remaining
-		}
+	excluded := d.selectPeers(func(p *peer) bool { return d.now < p.excludedUntil })
+	if remaining := accepted &^ excluded; remaining.Count() >= placement.MinActiveMemberCount {
+		return remaining
 	}
 	return accepted
 }

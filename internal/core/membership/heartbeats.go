@@ -30,7 +30,10 @@ func (m *Machine) receiveHeartbeat(packet Packet) {
 }
 
 func (m *Machine) getStatus(accepted placement.MemberSet) status {
-	s := status{accepted: accepted, component: m.component, promised: m.state.Promised, isSaveOverdue: m.isSaveOverdue()}
+	s := status{
+		accepted: accepted, choice: m.choice, diskStatus: m.getDiskStatus(m.self), promised: m.state.Promised,
+		attemptVote: m.getAttemptVote(),
+	}
 	if m.round != nil {
 		s.isConfirmed, s.hasFailed = m.round.view != nil, m.round.hasFailed
 	}
@@ -83,7 +86,6 @@ func (m *Machine) sendHeartbeats(accepted placement.MemberSet) {
 		h := heartbeat{
 			status: m.sentStatus, life: m.life, sequence: m.sequence, suspects: suspects,
 			delayMilliseconds: uint16(m.delay.value.Milliseconds()),
-			saveMilliseconds:  uint16(m.getSaveEstimate().Milliseconds()),
 			isProbe:           probed.Contains(member), isFrequent: frequent.Contains(member),
 		}
 		const heartbeatCapacity = 48

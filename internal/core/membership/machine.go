@@ -103,6 +103,8 @@ type Output struct {
 	Deadline time.Duration
 	// RoundError is why a key agreement was abandoned. Another round follows.
 	RoundError error
+	// Suspect is the member that the group tries to exclude, or the empty set.
+	Suspect placement.MemberSet
 	// Events are the steps that this member took in its rounds, in order.
 	Events []Event
 }
@@ -113,18 +115,17 @@ type Machine struct {
 	life   LifeID
 	detector
 	heartbeatSchedule
+	suspicion
 
 	hasStepped           bool
 	lastStepAt, deadline time.Duration // on the caller's clock
 	// epochNumberLimit is the highest epoch number that this step takes from a peer.
 	epochNumberLimit uint64
 
-	state         State
-	savedSequence uint64
-	saveStartedAt time.Duration
-	saveDuration  saveEstimate
+	state State
+	saveTracker
 
-	component          placement.MemberSet
+	choice
 	componentChangedAt time.Duration
 
 	round *round // of state.Promised; nil until this life promises
@@ -142,7 +143,8 @@ func NewMachine(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{config: config, life: LifeID(max(life, 1)), state: config.State, savedSequence: config.State.Sequence}
+	m := &Machine{config: config, life: LifeID(max(life, 1)), state: config.State}
+	m.savedSequence = config.State.Sequence
 	m.config.State = State{} // its wrap key must not outlive its epoch
 	m.self = config.Node.Member
 	return m, nil
@@ -157,19 +159,20 @@ func (m *Machine) Step(input Input) (Output, error) {
 	m.output = Output{}
 	m.advanceClock(input.Now)
 	m.epochNumberLimit = maxEpochLead + uint64(max(input.UnixMilliseconds, 0))
-	if input.SavedSequence > m.savedSequence {
-		m.saveDuration.addSample(m.now - m.saveStartedAt)
-		m.savedSequence, m.saveStartedAt = input.SavedSequence, m.now
-	}
+	m.recordSave(input.SavedSequence)
 	for _, packet := range input.Packets {
 		m.receiveHeartbeat(packet)
 	}
 	m.recordDisconnects(input.Disconnected & placement.AllMembers)
 	m.expirePeers(&m.state.Floors)
+	m.followAttemptVotes()
 	accepted := m.getAccepted()
-	if component := m.chooseComponent(accepted); component != m.component {
-		m.component, m.componentChangedAt = component, m.now
+	chosen := m.chooseComponent(accepted)
+	if chosen.component != m.component {
+		m.componentChangedAt = m.now
 	}
+	m.choice = chosen
+	m.updateAttemptVote()
 	for _, packet := range input.Packets {
 		if err := m.receiveRoundMessage(packet); err != nil {
 			return Output{}, err
@@ -180,8 +183,9 @@ func (m *Machine) Step(input Input) (Output, error) {
 	}
 	m.sendHeartbeats(accepted)
 	m.advanceRound()
+	m.probeDisk()
 	m.deadline = input.Now + max(m.getNextEventTime()-m.now, time.Millisecond)
-	m.output.Deadline = m.deadline
+	m.output.Deadline, m.output.Suspect = m.deadline, m.attempt.getSuspect()
 	return m.output, nil
 }
 
@@ -190,9 +194,7 @@ func (m *Machine) Step(input Input) (Output, error) {
 func (m *Machine) advanceClock(now time.Duration) {
 	if m.hasStepped {
 		lateness := max(now-m.deadline, 0)
-		elapsed := max(now-m.lastStepAt-lateness, 0)
-		m.advanceTime(elapsed, lateness)
-		m.saveDuration.applyDecay(elapsed)
+		m.advanceTime(max(now-m.lastStepAt-lateness, 0), lateness)
 	}
 	m.hasStepped, m.lastStepAt = true, now
 }
@@ -223,16 +225,6 @@ func (m *Machine) getNextEventTime() time.Duration {
 func (m *Machine) isFromPeer(packet Packet, format byte) bool {
 	return len(packet.Payload) > 0 && packet.Payload[0] == format && packet.Sender < placement.GroupSize &&
 		packet.Sender != m.self && packet.Incarnation >= m.state.Floors[packet.Sender]
-}
-
-// saveState outputs the changed m.state and returns its sequence number.
-func (m *Machine) saveState() uint64 {
-	if m.savedSequence >= m.state.Sequence {
-		m.saveStartedAt = m.now
-	}
-	m.state.Sequence++
-	m.output.State = new(m.state)
-	return m.state.Sequence
 }
 
 func readUint64(random io.Reader) (uint64, error) {

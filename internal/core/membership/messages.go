@@ -75,16 +75,24 @@ func codeMemberSet(c *codec.Codec, members *placement.MemberSet) {
 	}
 }
 
+// diskStatus is what the cost of a member list needs of each member.
+type diskStatus struct {
+	saveLevel     saveLevel
+	hasActiveView bool
+}
+
 // status is the part of a heartbeat that is broadcast whenever it changes.
 type status struct {
 	// accepted are the members that the sender hears and does not exclude.
 	accepted placement.MemberSet
-	// component is the member list that the sender would promise.
-	component placement.MemberSet
-	promised  placement.Epoch
+	// choice is the member list that the sender would promise.
+	choice
+	diskStatus
+	promised placement.Epoch
 	// isConfirmed and hasFailed describe the round of the promised epoch.
 	isConfirmed, hasFailed bool
-	isSaveOverdue          bool
+	// attemptVote is the attempt that the sender is in, or a later one that it requests.
+	attemptVote attemptNumber
 }
 
 // heartbeat is unsigned: it affects only liveness, and the transport
@@ -95,8 +103,6 @@ type heartbeat struct {
 	sequence uint64
 	// delayMilliseconds is the sender's estimate of its own scheduling delay.
 	delayMilliseconds uint16
-	// saveMilliseconds is the sender's estimate of the duration of its saves.
-	saveMilliseconds uint16
 	// suspects have left a probe of the sender unanswered.
 	suspects placement.MemberSet
 	// isProbe asks for an immediate heartbeat.
@@ -110,12 +116,14 @@ func (h *heartbeat) Code(c *codec.Codec) {
 	codec.Uint(c, &h.life)
 	codec.Uint(c, &h.sequence)
 	codec.Index(c, &h.delayMilliseconds, uint16(maxDelay.Milliseconds())+1)
-	codec.Index(c, &h.saveMilliseconds, uint16(maxSaveEstimate.Milliseconds())+1)
+	codec.Index(c, &h.saveLevel, maxSaveLevel+1)
+	codec.Index(c, &h.componentCost, inactiveCost+1)
+	codec.Uint(c, &h.attemptVote)
 	codeEpoch(c, &h.promised)
 	for _, members := range []*placement.MemberSet{&h.accepted, &h.component, &h.suspects} {
 		codeMemberSet(c, members)
 	}
-	for _, flag := range []*bool{&h.isConfirmed, &h.hasFailed, &h.isSaveOverdue, &h.isProbe, &h.isFrequent} {
+	for _, flag := range []*bool{&h.isConfirmed, &h.hasFailed, &h.hasActiveView, &h.isProbe, &h.isFrequent} {
 		c.Bool(flag)
 	}
 }

@@ -55,6 +55,12 @@ func (m *Machine) isRoundCurrent() bool {
 	return true
 }
 
+// hasActiveView reports whether this member's view is active and published, or will be in this step.
+func (m *Machine) hasActiveView() bool {
+	r := m.round
+	return r != nil && r.view != nil && r.view.IsActive() && m.savedSequence >= r.installSequence
+}
+
 // getIsolatedMembers returns the lives of the round that report that they no longer hear any other member.
 func (m *Machine) getIsolatedMembers() (members placement.MemberSet) {
 	for member := range (m.round.proposal.Members &^ m.component).All() {
@@ -65,9 +71,19 @@ func (m *Machine) getIsolatedMembers() (members placement.MemberSet) {
 	return members
 }
 
+// expectsMember reports whether a member is heard but not in the component, although its disk would not
+// keep it out. It is usually about to join.
+func (m *Machine) expectsMember() bool {
+	for member := range (m.getAccepted() &^ m.getIsolatedMembers() &^ m.component).All() {
+		if m.evaluateList(m.component.Add(member)).isPreferredTo(m.choice) {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *Machine) getProposalTime() time.Duration {
-	// A member that is heard but not in the component is usually about to join.
-	mayGrow := m.round == nil || m.component&^m.round.proposal.Members != 0 || m.getAccepted()&^m.getIsolatedMembers() != m.component
+	mayGrow := m.round == nil || m.component&^m.round.proposal.Members != 0 || m.expectsMember()
 	proposalTime := m.componentChangedAt
 	if m.component.Count() < placement.MinActiveMemberCount {
 		proposalTime += inactiveDelay

@@ -1,54 +1,84 @@
 package membership
 
 import (
+	"math/bits"
 	"slices"
 	"time"
-
-	"github.com/wayward-custody/sharevault/internal/core/placement"
 )
 
 const (
-	// minSaveTimeout is how long a save may take, among fast disks, before peers exclude this member.
-	minSaveTimeout = time.Second
-	// saveTimeoutFactor is the ratio of the save timeout to the estimate of a slow group.
-	saveTimeoutFactor = 3
-	maxSaveEstimate   = 10 * time.Second
-	// saveDecayTime is the time constant of the exponential decay. It exceeds the duration of a round on slow disks.
-	saveDecayTime = time.Minute
+	// baseSaveDuration is the longest save of level 0. Each further level doubles it.
+	baseSaveDuration = 250 * time.Millisecond
+	// maxSaveLevel stands for 3 days, and keeps the timeouts that follow from a level in range.
+	maxSaveLevel saveLevel = 20
+	// saveHistoryLength is the number of consecutive faster saves that lower a member's level.
+	saveHistoryLength = 4
+	// A member above level 0 repeats its last save after these intervals, because no round may follow that
+	// would show the recovery of its disk. Inside an active list, that only shortens later timeouts.
+	excludedSaveInterval = 100 * time.Millisecond
+	includedSaveInterval = 10 * time.Second
 )
 
-// saveEstimate is a decaying peak of the durations of completed saves, so a disk that completes none does not
-// raise it. A sample can at most double it and add minSaveTimeout, which limits the effect of a single stall.
-type saveEstimate struct{ value time.Duration }
+// saveLevel is the binary logarithm of the duration of a save, in units of baseSaveDuration and rounded up.
+type saveLevel uint8
 
-func (e *saveEstimate) addSample(sample time.Duration) {
-	e.value = max(e.value, min(sample, 2*e.value+minSaveTimeout, maxSaveEstimate))
+func computeSaveLevel(duration time.Duration) saveLevel {
+	return min(saveLevel(bits.Len64(uint64(max(duration-1, 0)/baseSaveDuration))), maxSaveLevel)
 }
 
-func (e *saveEstimate) applyDecay(elapsed time.Duration) {
-	e.value = computeDecay(e.value, elapsed, saveDecayTime)
+func (l saveLevel) getMaxDuration() time.Duration { return baseSaveDuration << l }
+
+// saveTracker measures this member's saves.
+type saveTracker struct {
+	savedSequence uint64
+	// saveChangedAt is the start of the pending save, or the end of the last one.
+	saveChangedAt time.Duration
+	// saveHistory holds the levels of the last completed saves, the latest first.
+	saveHistory [saveHistoryLength]saveLevel
 }
 
-// getSaveEstimate includes the age of a pending save, so that a stalled disk ranks as slow in getSaveTimeout.
-func (m *Machine) getSaveEstimate() time.Duration {
-	if m.savedSequence >= m.state.Sequence {
-		return m.saveDuration.value
+func (m *Machine) isSavePending() bool { return m.savedSequence < m.state.Sequence }
+
+// getPendingSaveLevel omits the time that the scheduling delay explains.
+func (m *Machine) getPendingSaveLevel() saveLevel {
+	if !m.isSavePending() {
+		return 0
 	}
-	return max(m.saveDuration.value, min(m.now-m.saveStartedAt, maxSaveEstimate))
+	return computeSaveLevel(m.now - m.saveChangedAt - 3*m.delay.value)
 }
 
-// getSaveTimeout follows the slowest disk that an active epoch needs. Excluding a member that is no slower
-// would only start a round in which the saves of the remaining members become overdue too.
-func (m *Machine) getSaveTimeout() time.Duration {
-	estimates := append(make([]time.Duration, 0, placement.GroupSize), m.getSaveEstimate())
-	for member := range m.selectPeers(func(*peer) bool { return true }).All() {
-		estimates = append(estimates, time.Duration(m.peers[member].heartbeat.saveMilliseconds)*time.Millisecond)
+// getSaveLevel returns the level that this member reports. It rises while a save is pending, and falls only
+// through faster saves, so neither an exclusion nor time erases the evidence of a slow disk.
+func (m *Machine) getSaveLevel() saveLevel {
+	return max(slices.Max(m.saveHistory[:]), m.getPendingSaveLevel())
+}
+
+func (m *Machine) recordSave(savedSequence uint64) {
+	if savedSequence <= m.savedSequence {
+		return
 	}
-	slices.Sort(estimates)
-	slowestNeeded := estimates[min(len(estimates), placement.MinActiveMemberCount)-1]
-	return max(minSaveTimeout, saveTimeoutFactor*slowestNeeded) + 3*m.delay.value
+	copy(m.saveHistory[1:], m.saveHistory[:])
+	m.saveHistory[0] = m.getPendingSaveLevel()
+	m.savedSequence, m.saveChangedAt = savedSequence, m.now
 }
 
-func (m *Machine) isSaveOverdue() bool {
-	return m.savedSequence < m.state.Sequence && m.now-m.saveStartedAt > m.getSaveTimeout()
+// probeDisk saves the unchanged state if a measurement is due.
+func (m *Machine) probeDisk() {
+	interval := includedSaveInterval
+	if m.componentCost == inactiveCost {
+		interval = excludedSaveInterval
+	}
+	if !m.isSavePending() && m.getSaveLevel() > 0 && m.now-m.saveChangedAt >= interval {
+		m.saveState()
+	}
+}
+
+// saveState outputs m.state and returns its sequence number.
+func (m *Machine) saveState() uint64 {
+	if !m.isSavePending() {
+		m.saveChangedAt = m.now
+	}
+	m.state.Sequence++
+	m.output.State = new(m.state)
+	return m.state.Sequence
 }

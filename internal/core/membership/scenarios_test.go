@@ -303,7 +303,7 @@ func FuzzStep(f *testing.F) {
 		return machine
 	}
 	sender := newMachine(f, 0)
-	firstHeartbeat := codec.Append([]byte{formatHeartbeat}, &heartbeat{status: status{accepted: 3, component: 3}, life: sender.life})
+	firstHeartbeat := codec.Append([]byte{formatHeartbeat}, &heartbeat{status: status{accepted: 3, choice: choice{3, inactiveCost}}, life: sender.life})
 	proposal := Proposal{Epoch: placement.Epoch{Number: 1}, Members: 3, Incarnations: Incarnations{1, 1}}
 	proposal.Lives[0], proposal.Lives[1] = sender.life, newMachine(f, 1).life
 	if err := sender.promiseEpoch(&proposal); err != nil {

@@ -49,6 +49,8 @@ type simulator struct {
 	// beforeStep and rewritePacket inject seeded bugs and corruption.
 	beforeStep    func(*Machine, *Input)
 	rewritePacket func(*Packet)
+	// rewriteMessage lets a sender tell each receiver something else.
+	rewriteMessage func(sender placement.MemberIndex, message *Message)
 }
 
 func newSimulator(t *testing.T, seed uint64) *simulator {
@@ -209,6 +211,9 @@ func (s *simulator) sendMessage(sender placement.MemberIndex, message Message) {
 	s.trace.Write(message.Payload)
 	if s.blocked[sender].Contains(message.Receiver) || s.random.Float64() < s.lossRate {
 		return
+	}
+	if s.rewriteMessage != nil {
+		s.rewriteMessage(sender, &message)
 	}
 	node := &s.nodes[sender]
 	packet := Packet{sender, node.incarnation, node.signingKey.Public().(ed25519.PublicKey), message.Payload}

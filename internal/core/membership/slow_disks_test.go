@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 func (s *simulator) setSlowSaveDuration(members placement.MemberSet, duration time.Duration) {
@@ -138,7 +137,7 @@ func (s *simulator) measureAvailability() float64 {
 	return float64(activeCount) / sampleCount
 }
 
-// mixSaveDuration exceeds minSaveTimeout, so every save of a slow disk is overdue in a group that counts as fast.
+// mixSaveDuration exceeds what a list of fast disks tolerates.
 const mixSaveDuration = 1200 * time.Millisecond
 
 // measureDiskMix returns the availability of a group with mix after the restart of a member that can save.
@@ -159,12 +158,8 @@ func TestEveryDiskMixWithSevenSavingMembersKeepsAnEpoch(t *testing.T) {
 				mix := diskMix{slowCount, stalledCount, deadCount}
 				t.Run(fmt.Sprintf("%+v", mix), func(t *testing.T) {
 					t.Parallel()
-					minAvailability := 0.9
-					if slowCount > 0 && slowCount+stalledCount+deadCount <= maxFailedCount {
-						minAvailability = 0.8 // See TestExcludedSlowDisksInterruptTheEpochRepeatedly.
-					}
-					if availability := measureDiskMix(t, mix); availability < minAvailability {
-						t.Errorf("availability %.2f, expected at least %.2f", availability, minAvailability)
+					if availability := measureDiskMix(t, mix); availability < 1 {
+						t.Errorf("availability %.2f, expected 1", availability)
 					}
 				})
 			}
@@ -172,14 +167,22 @@ func TestEveryDiskMixWithSevenSavingMembersKeepsAnEpoch(t *testing.T) {
 	}
 }
 
-func TestExcludedSlowDisksInterruptTheEpochRepeatedly(t *testing.T) {
+func TestSlowDisksStayExcludedUntilTheyRecover(t *testing.T) {
 	t.Parallel()
-	availability := measureDiskMix(t, diskMix{slowCount: 3})
-	knownbugtest.ExpectSymptom(t, "excluded-slow-disks-interrupt-epoch", availability >= 0.8 && availability < 0.95,
-		"availability %.2f with 7 fast disks", availability)
+	const slow placement.MemberSet = 0b10101
+	s := newStartedSimulator(t, 1)
+	s.setSlowSaveDuration(slow, mixSaveDuration)
+	s.startMember(9)
+	s.waitForViews(2*time.Second, placement.AllMembers&^slow)
+	view := s.nodes[9].view
+	if s.runUntil(5*time.Minute, func() bool { return s.nodes[9].view != view }) {
+		t.Fatalf("the epoch of the 7 fast disks ended at %v", s.now)
+	}
+	s.setSlowSaveDuration(slow, 0)
+	s.waitForViews(2*mixSaveDuration+time.Second, placement.AllMembers)
 }
 
-func TestFailedLinksAmongSlowDisksPreventAnEpoch(t *testing.T) {
+func TestFailedLinksAmongSlowDisksKeepAnEpoch(t *testing.T) {
 	t.Parallel()
 	s := newStartedSimulator(t, 0)
 	s.setSlowSaveDuration(0b111000, mixSaveDuration)
@@ -187,20 +190,71 @@ func TestFailedLinksAmongSlowDisksPreventAnEpoch(t *testing.T) {
 	s.blocked[0], s.blocked[1], s.blocked[8] = 1<<8, 1<<8, 0b11
 	s.startMember(9)
 	s.runFor(20 * mixSaveDuration)
-	availability := s.measureAvailability()
-	knownbugtest.ExpectSymptom(t, "failed-links-among-slow-disks-livelock-epoch", availability == 0,
-		"availability %.2f with 9 connected members that can save", availability)
+	if availability := s.measureAvailability(); availability < 1 {
+		t.Errorf("availability %.2f with 9 connected members that can save, expected 1", availability)
+	}
 }
 
-func TestSavesAboveTheMaximumTimeoutPreventAnEpoch(t *testing.T) {
+func TestSavesOfAnyDurationLeadToAnEpoch(t *testing.T) {
+	for _, saveDuration := range []time.Duration{31 * time.Second, 2 * time.Minute} {
+		t.Run(saveDuration.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newStartedSimulator(t, 0)
+			s.setSlowSaveDuration(0b1111, saveDuration)
+			s.startMember(9)
+			// A round needs two saves of each member, and a save takes at most twice saveDuration.
+			s.runFor(8 * saveDuration)
+			if availability := s.measureAvailability(); availability < 1 {
+				t.Errorf("availability %.2f with 10 members that can save, expected 1", availability)
+			}
+		})
+	}
+}
+
+// Seven random members can save and hear each other. All other disks and links fail at random.
+func TestEveryCliqueOfSevenSavingMembersLeadsToAnEpoch(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStartedSimulator(t, seed)
+			const maxSaveDuration = 4 * time.Second
+			order, slowFraction, cutFraction := s.random.Perm(placement.GroupSize), s.random.Float64(), s.random.Float64()/3
+			for position, member := range order {
+				if s.random.Float64() < slowFraction {
+					s.nodes[member].slowSaveDuration = maxSaveDuration >> s.random.IntN(6)
+				}
+				if position < placement.MinActiveMemberCount {
+					continue
+				}
+				if s.random.IntN(4) == 0 {
+					s.nodes[member].diskBusyAt = s.now + time.Hour
+				}
+				for _, other := range order[:position] {
+					if s.random.Float64() < cutFraction {
+						s.blocked[member] = s.blocked[member].Add(placement.MemberIndex(other))
+					}
+				}
+			}
+			s.startMember(placement.MemberIndex(order[0]))
+			s.runFor(20 * maxSaveDuration)
+			availability := s.measureAvailability()
+			if t.Logf("availability %.2f", availability); availability < 0.9 {
+				t.Errorf("availability %.2f, expected at least 0.9", availability)
+			}
+		})
+	}
+}
+
+func TestIdleGroupWithFastDisksSavesNothing(t *testing.T) {
 	t.Parallel()
-	const saveDuration = saveTimeoutFactor*maxSaveEstimate + time.Second
 	s := newStartedSimulator(t, 0)
-	s.setSlowSaveDuration(0b1111, saveDuration)
+	s.nodes[0].diskBusyAt = s.now + 2*time.Second
 	s.startMember(9)
-	// A round needs two saves of each member, and a save takes at most twice saveDuration.
-	s.runFor(8 * saveDuration)
-	availability := s.measureAvailability()
-	knownbugtest.ExpectSymptom(t, "saves-above-maximum-timeout-prevent-epoch", availability == 0,
-		"availability %.2f with 10 members that can save", availability)
+	s.runFor(5 * time.Second)
+	s.waitForViews(0, placement.AllMembers)
+	saveCount := len(s.nodes[0].disk)
+	s.requireNoNewEpoch(time.Minute)
+	if count := len(s.nodes[0].disk) - saveCount; count != 0 {
+		t.Errorf("%d saves after the recovery of the disk, expected none", count)
+	}
 }
