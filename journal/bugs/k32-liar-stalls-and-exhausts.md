@@ -10,4 +10,8 @@
 
 **Paced pages.** Within that limit a liar could still take 266,000 calls: in virtual time, 1,024 pages held a move for 13 hours and a refresh for 2.5. Only a comparison with the other members tells it from a slow disk. Once 7 members have finished, `rebalance` and `refresh` give the others 30 s plus 4 times that duration. Both need only 7 members, so a dropped one equals a dead one; `refresh` scans the group again without it, which is the cost. Tests: `rebalance.TestLyingNodeCannotProlongAPassWithPacedPages`, `refresh.TestLyingNodesCannotProlongAScanWithPacedPages` and `keyscan.TestScanDropsOnlyMembersFarSlowerThanSevenOthers`.
 
-**Open.** A liar that reports a false transit, entry or item count ends `rebalance` at its stall timeout: `rebalance.TestLyingNodeStallsAMoveWithAFalseTransit`, expected to fail. Requiring two witnesses was rejected, because one honest node can be the only one with an undecided write or an item of a draining group. `rebuild` and a refresh need every home of a stripe, so dropping a slow one from the windows of `rebuild` would only fail the run for honest slow disks too. The rate at which a peer adds to a message log is not limited; that was neither reproduced nor attempted. Each receipt must be logged for the audit, so a limit has to stop reading from the connection.
+**False reports.** A false transit or entry ended `rebalance` at its stall timeout. Two witnesses had been rejected, because one honest node can be the only one with an undecided write. That write needs a ballot, though, not a wait. So each report still gets its ballot, and holds up the run only if two members of a group make it, or the ballot fails or confirms it. Other reports are followed for 6 s, and a node gets 256 fruitless ballots in a pass. The cost: in the first scan two members read each record, not one, and a liar adds about 13 s to each batch. Tests in `rebalance`: `TestFalseTransitsOfOneNodeDelayAMoveBriefly`, which expected the failure before, `TestInventedPathsOfOneNodeGetFewBallots` and `TestOneNodeCannotKeepARetainedVersionFromBeingPostponed`.
+
+**A limit.** A drain waits for every member to report no items. A liar that claims some sends the same replies as an honest node that cannot erase, and removing that one would leave its items. The command names the node, and continues after its replacement.
+
+**Open.** `rebuild` and a refresh need every home of a stripe, so dropping a slow one from the windows of `rebuild` would only fail the run for honest slow disks too. The rate at which a peer adds to a message log is not limited; that was neither reproduced nor attempted. Each receipt must be logged for the audit, so a limit has to stop reading from the connection.

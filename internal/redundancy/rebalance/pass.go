@@ -29,8 +29,10 @@ const (
 type waitKind uint8
 
 const (
+	// waitOfOneNode is for a key without [support], which may be a lie.
+	waitOfOneNode waitKind = iota + 1
 	// waitOfRetainedVersion never blocks a run, because the version may be lost.
-	waitOfRetainedVersion waitKind = iota + 1
+	waitOfRetainedVersion
 	// waitForOtherMoves is a wait for the return of a handoff, for stripes that await each other, or for disk space.
 	// Later moves can end it.
 	waitForOtherMoves
@@ -49,6 +51,7 @@ type keyMove struct {
 	key      placement.KeyID
 	reporter placement.NodeID
 	entries  []*Entry
+	support  support
 }
 
 // pass is one scan of some key ranges, with ballots for each key that it finds.
@@ -59,8 +62,12 @@ type pass struct {
 	resultMutex sync.Mutex
 	// waits holds, for each key range, the highest wait of a key that is misplaced or in transit.
 	waits [placement.RangeCount]waitKind
-	// keyCount counts those keys.
+	// keyCount counts those of the keys that have [support].
 	keyCount int
+	// hasUnsupportedKey is true once a key has had the wait [waitOfOneNode].
+	hasUnsupportedKey bool
+	// fruitlessCounts counts the writes without support that each node has reported, and that did not move.
+	fruitlessCounts map[placement.NodeID]int
 	// blockedVersions holds the first retained versions whose moves have failed.
 	blockedVersions []BlockedVersion
 	// hasFullDisk is true once a node has reported that it refuses items.
@@ -105,9 +112,10 @@ func (r *runner) repeatPasses(
 	ctx context.Context, request ScanRequest, postponable waitKind, blockTimeout time.Duration,
 ) (postponedCount int, err error) {
 	previousCount, changedAt := 0, time.Now()
-	blockDeadline, lowestCount := time.Now().Add(blockTimeout), 0
+	progressedAt, lowestCount := time.Now(), 0
 	err = r.repeatUntilDone(ctx, func() (remainingCount int, err error) {
-		p, progressCount := &pass{runner: r, request: request}, r.progressCount.Load()
+		p := &pass{runner: r, request: request, fruitlessCounts: map[placement.NodeID]int{}}
+		startedAt, progressCount := time.Now(), r.progressCount.Load()
 		p.runJob(ctx)
 		request.Span.Ranges = slices.DeleteFunc(slices.Clone(request.Span.Ranges), func(index placement.RangeIndex) bool {
 			return p.waits[index] == 0
@@ -119,9 +127,16 @@ func (r *runner) repeatPasses(
 			report.PendingKeyCount, report.BlockedVersions = remainingCount, p.blockedVersions
 		})
 		if lowestCount == 0 || remainingCount < lowestCount || r.progressCount.Load() > progressCount {
-			blockDeadline, lowestCount = time.Now().Add(blockTimeout), remainingCount
+			progressedAt, lowestCount = time.Now(), remainingCount
 		}
-		if slices.Max(p.waits[:]) <= postponable && !time.Now().Before(blockDeadline) {
+		// A later pass must show what the ballots for the reports of single nodes have caused.
+		awaitsSupport := p.hasUnsupportedKey && startedAt.Sub(progressedAt) < min(r.StallTimeout/2, minBlockTimeout)
+		switch highestWait := slices.Max(p.waits[:]); {
+		case awaitsSupport:
+		case highestWait == waitOfOneNode:
+			r.updateReport(func(report *Report) { report.PendingKeyCount = 0 })
+			return 0, nil
+		case highestWait <= postponable && time.Since(progressedAt) >= blockTimeout:
 			postponedCount = remainingCount
 			return 0, nil
 		}
@@ -188,16 +203,25 @@ func (p *pass) planWindow(ctx context.Context, window *keyscan.Window[finding]) 
 			p.recordWait(index, waitForBallot)
 		}
 	}
-	indexes, positions := map[string]int{}, map[keyscan.Position]bool{}
+	tally := newWitnessTally()
 	for node, findings := range window.Entries {
 		for _, found := range findings {
-			if positions[found.Position] = true; found.entry == nil {
-				p.recordWait(found.Position.GetRange(), p.classifyWait(register.MoveNone, found.IsRetained))
+			if found.entry == nil || !p.isDeferred(p.current.HashPath(found.entry.Path), &found.entry.Value) {
+				tally.addReport(node, found.Transit)
+			}
+		}
+	}
+	indexes := map[string]int{}
+	for node, findings := range window.Entries {
+		for _, found := range findings {
+			supported := tally.supports[found.Position]
+			if found.entry == nil {
+				p.recordWait(found.Position.GetRange(), p.classifyWait(register.MoveNone, found.IsRetained, supported))
 				continue
 			}
 			if _, isKnown := indexes[found.entry.Path]; !isKnown {
 				indexes[found.entry.Path] = len(moves)
-				moves = append(moves, keyMove{key: p.current.HashPath(found.entry.Path), reporter: node})
+				moves = append(moves, keyMove{key: p.current.HashPath(found.entry.Path), reporter: node, support: supported})
 			}
 			p.addEntry(&moves[indexes[found.entry.Path]], node, found.entry)
 		}
@@ -206,7 +230,7 @@ func (p *pass) planWindow(ctx context.Context, window *keyscan.Window[finding]) 
 	slices.SortFunc(moves, func(a, b keyMove) int { return bytes.Compare(a.key[:], b.key[:]) })
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
-	p.keyCount += len(positions)
+	p.keyCount += len(tally.supports)
 	return moves, nil
 }
 
@@ -232,12 +256,14 @@ func (p *pass) isDeferred(key placement.KeyID, value *register.Value) bool {
 }
 
 // classifyWait returns the wait of a write whose next step is step. [register.MoveNone] stands for a copy.
-func (p *pass) classifyWait(step register.MoveStep, isRetained bool) waitKind {
+func (p *pass) classifyWait(step register.MoveStep, isRetained bool, supported support) waitKind {
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
 	switch {
+	case supported == supportNone:
+		return waitOfOneNode
 	case step == register.MoveByCommand:
-	case isRetained:
+	case isRetained || supported == supportRetained:
 		return waitOfRetainedVersion
 	case step == register.MoveAfterReturn || step == register.MoveByRefresh || p.hasFullDisk:
 		return waitForOtherMoves
@@ -248,7 +274,7 @@ func (p *pass) classifyWait(step register.MoveStep, isRetained bool) waitKind {
 func (p *pass) recordWait(index placement.RangeIndex, kind waitKind) {
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
-	p.waits[index] = max(p.waits[index], kind)
+	p.waits[index], p.hasUnsupportedKey = max(p.waits[index], kind), p.hasUnsupportedKey || kind == waitOfOneNode
 }
 
 // estimateItemSize returns the size of the items of entry, or else that of an earlier entry.
@@ -259,13 +285,34 @@ func (p *pass) estimateItemSize(entry *Entry) int {
 	return int(p.itemSize)
 }
 
+// countFruitlessWrites adds addedCount to the count of the reporter of move, and returns that. It returns 0
+// for a key with support.
+func (p *pass) countFruitlessWrites(move *keyMove, addedCount int) int {
+	if move.support != supportNone {
+		return 0
+	}
+	p.resultMutex.Lock()
+	defer p.resultMutex.Unlock()
+	p.fruitlessCounts[move.reporter] += addedCount
+	return p.fruitlessCounts[move.reporter]
+}
+
 // moveKey moves the writes of a key in turn, so that their ballots do not contend. A failure of one stops no other.
 func (p *pass) moveKey(ctx context.Context, move *keyMove) (bulk.Outcome, error) {
 	for _, entry := range move.entries {
-		value, err := p.moveWrite(ctx, move.reporter, entry.Path, entry.Value, p.estimateItemSize(entry))
+		if p.countFruitlessWrites(move, 0) >= maxFruitlessWriteCount {
+			break
+		}
+		value, hasMoved, err := p.moveWrite(ctx, move.reporter, entry.Path, entry.Value, p.estimateItemSize(entry))
+		if !hasMoved {
+			p.countFruitlessWrites(move, 1)
+		}
 		step, _ := register.PlanMove(p.current, move.key, value)
-		if errors.Is(err, errBallotFailed) {
-			step = register.MoveByCommand
+		supported := move.support
+		if errors.Is(err, errBallotFailed) { // The reporter may be the only witness of an undecided write.
+			step, supported = register.MoveByCommand, supportLatest
+		} else if supported == supportNone && err == nil && step != register.MoveNone && !p.isDeferred(move.key, value) {
+			supported = supportLatest // The ballot has confirmed the report.
 		}
 		if err != nil && step == register.MoveAfterRefresh && p.deferRefresh(value) {
 			continue
@@ -277,7 +324,7 @@ func (p *pass) moveKey(ctx context.Context, move *keyMove) (bulk.Outcome, error)
 			p.recordFailure(ctx, errAwaitsReturn)
 		}
 		if err != nil || !p.isDeferred(move.key, value) || !p.isDeferred(move.key, &entry.Value) {
-			p.recordWait(move.key.GetRange(), p.classifyWait(step, entry.IsRetained))
+			p.recordWait(move.key.GetRange(), p.classifyWait(step, entry.IsRetained, supported))
 		}
 	}
 	return "", nil

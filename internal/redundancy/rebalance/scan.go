@@ -17,7 +17,7 @@ import (
 type ScanRequest struct {
 	// Span is empty to ask only for a description of the node.
 	Span keyscan.Span
-	// IsExhaustive makes the node report every such key. Otherwise one node reports each.
+	// IsExhaustive makes the node report every such key. Otherwise two members of one group report each.
 	IsExhaustive bool
 	// ListsTransits adds the keys in transit to the entries.
 	ListsTransits bool
@@ -135,7 +135,7 @@ type scanner struct {
 }
 
 func (s *scanner) scanKey(key placement.KeyID) (keyscan.Cost, error) {
-	if !s.request.IsExhaustive && placement.GetPositions(key, s.records.Self.Group)[0] != s.records.Self.Member {
+	if !s.request.IsExhaustive && placement.GetPositions(key, s.records.Self.Group).FindPosition(s.records.Self.Member) >= register.WitnessCount {
 		return keyscan.Cost{}, nil
 	}
 	record, err := s.records.GetRecord(key)

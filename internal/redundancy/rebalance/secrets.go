@@ -38,7 +38,7 @@ func needsRefresh(step register.MoveStep) bool {
 // value may be stale, and a ballot then shows the present one, or the latest version if it is gone.
 func (r *runner) moveWrite(
 	ctx context.Context, reporter placement.NodeID, path string, value register.Value, itemSize int,
-) (*register.Value, error) {
+) (_ *register.Value, hasMoved bool, _ error) {
 	key := r.current.HashPath(path)
 	for stepCount := range maxStepCount {
 		step, command := register.PlanMove(r.current, key, &value)
@@ -56,23 +56,24 @@ func (r *runner) moveWrite(
 			}
 		case needsRefresh(step):
 			if err := r.refreshForMove(ctx, path, &value, step, itemSize); err != nil {
-				return &value, err
+				return &value, hasMoved, err
 			}
 			command = register.Command{Kind: register.CommandFence}
 		case stepCount == 0:
 			command = register.Command{Kind: register.CommandFence}
 		default:
-			return &value, nil
+			return &value, hasMoved, nil
 		}
 		if err := r.throttle.WaitForBudget(ctx, byteCount); err != nil {
-			return &value, err
+			return &value, hasMoved, err
 		}
 		chosen, err := r.submit(ctx, reporter, path, command)
 		if err != nil {
-			return &value, err
+			return &value, hasMoved, err
 		}
 		value = *cmp.Or(chosen.FindVersion(value.Version), &chosen.Value)
 		if isNewMove && value.WriteID == command.WriteID && value.Locations[command.Stripe] == command.Target {
+			hasMoved = true
 			r.progressCount.Add(1)
 			r.updateReport(func(report *Report) {
 				report.MovedStripeCount++
@@ -80,7 +81,7 @@ func (r *runner) moveWrite(
 			})
 		}
 	}
-	return &value, nil
+	return &value, hasMoved, nil
 }
 
 // submitFunc is the type of [Session.submitCommand].
