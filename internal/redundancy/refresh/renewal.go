@@ -190,20 +190,33 @@ func (r *renewal) pollNodes(ctx context.Context, dealer *Dealer) (needs []nodeNe
 			needs = append(needs, nodeNeed{node: node})
 		}
 	}
-	callMargins(ctx, dealer, needs, &MarginRequest{})
+	callMargins(ctx, dealer, needs, func(placement.NodeID) MarginRequest { return MarginRequest{} })
 	return needs
 }
 
 // takeTargets returns about limit targets, from the lowest levels and equally from their nodes.
+//
+// Invariant: while another node has a backlog, no node gets over half of limit. Its counts may be false.
 func (r *renewal) takeTargets(ctx context.Context, dealer *Dealer, needs []nodeNeed, limit int) (targets []Target) {
+	needs = slices.DeleteFunc(slices.Clone(needs), func(need nodeNeed) bool { return slices.Max(need.reply.Counts[:1+r.MinSpareCount]) == 0 })
 	rand.Shuffle(len(needs), func(i, j int) { needs[i], needs[j] = needs[j], needs[i] })
+	quota, takenCounts := limit, map[placement.NodeID]int{}
+	if len(needs) > 1 {
+		quota = max(limit/2, 1)
+	}
 	for level := 0; level <= r.MinSpareCount && len(targets) < limit; level++ {
-		due := slices.DeleteFunc(slices.Clone(needs), func(need nodeNeed) bool { return need.reply.Counts[level] == 0 })
+		due := slices.DeleteFunc(slices.Clone(needs), func(need nodeNeed) bool {
+			return need.reply.Counts[level] == 0 || takenCounts[need.node] >= quota
+		})
 		if due = due[:min(len(due), limit-len(targets))]; len(due) == 0 {
 			continue
 		}
-		callMargins(ctx, dealer, due, &MarginRequest{Level: uint8(level), Limit: uint16(min((limit-len(targets))/len(due), maxMarginPageCount))})
+		share := min((limit-len(targets))/len(due), maxMarginPageCount)
+		callMargins(ctx, dealer, due, func(node placement.NodeID) MarginRequest {
+			return MarginRequest{Level: uint8(level), Limit: uint16(min(share, quota-takenCounts[node]))}
+		})
 		for _, need := range due {
+			takenCounts[need.node] += len(need.reply.Writes)
 			for _, write := range need.reply.Writes {
 				targets = append(targets, Target{Path: write.Path, WriteID: write.WriteID, MayRestoreItems: level == 0})
 			}
@@ -213,13 +226,14 @@ func (r *renewal) takeTargets(ctx context.Context, dealer *Dealer, needs []nodeN
 }
 
 // callMargins sets the reply of each of needs. The next poll retries a node that fails.
-func callMargins(ctx context.Context, dealer *Dealer, needs []nodeNeed, request *MarginRequest) {
+func callMargins(ctx context.Context, dealer *Dealer, needs []nodeNeed, getRequest func(placement.NodeID) MarginRequest) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	rpc.RunAll(len(needs), func(index int) {
 		need := &needs[index]
 		need.reply = MarginReply{}
-		if err := dealer.Call(ctx, need.node, request, &need.reply); err != nil || len(need.reply.Writes) > int(request.Limit) {
+		request := getRequest(need.node)
+		if err := dealer.Call(ctx, need.node, &request, &need.reply); err != nil || len(need.reply.Writes) > int(request.Limit) {
 			need.reply = MarginReply{}
 		}
 	})

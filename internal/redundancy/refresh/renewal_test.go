@@ -2,6 +2,7 @@ package refresh
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 func createNeeds(nodeCount, level int, dueCount uint32) (needs []nodeNeed) {
@@ -24,12 +24,27 @@ func createNeeds(nodeCount, level int, dueCount uint32) (needs []nodeNeed) {
 	return needs
 }
 
-func TestFalseBacklogOfOneNodeTakesTheWholeRenewalRate(t *testing.T) {
-	const nodeCount, maxRate = 600, 500
-	r := renewal{RenewalOptions: RenewalOptions{MinSpareCount: 1, MaxSecretsPerSecond: maxRate}}
-	secretsPerSecond := r.computeRate(createNeeds(1, 0, math.MaxUint32), nodeCount)
-	knownbugtest.ExpectSymptom(t, "false-backlog-takes-the-renewal-rate", secretsPerSecond == maxRate,
-		"the rate is %v secrets per second", secretsPerSecond)
+func TestFalseBacklogOfOneNodeLeavesHalfOfTheRenewalRate(t *testing.T) {
+	const nodeCount = 600
+	liar := createNeeds(1, 0, math.MaxUint32)
+	liar[0].reply.Counts[1] = math.MaxUint32
+	dealer := &Dealer{Call: func(_ context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
+		write := ListedWrite{Path: fmt.Sprint(node == liar[0].node)}
+		reply.(*MarginReply).Writes = slices.Repeat([]ListedWrite{write}, int(request.(*MarginRequest).Limit))
+		return nil
+	}}
+	for _, maxRate := range []float64{1, 40, 160, 500} {
+		r := renewal{RenewalOptions: RenewalOptions{MinSpareCount: 1, MaxSecretsPerSecond: maxRate}}
+		needs := slices.Concat(liar, createNeeds(10, 1, 36_000))
+		limit := int(r.computeRate(needs, nodeCount) * batchDuration.Seconds())
+		counts := map[string]int{}
+		for _, target := range r.takeTargets(t.Context(), dealer, needs, limit) {
+			counts[target.Path]++
+		}
+		require.GreaterOrEqual(t, counts["false"], limit*45/100, "targets of honest nodes at a rate of %v", maxRate)
+		require.Positive(t, counts["false"])
+		require.LessOrEqual(t, counts["true"], limit/2, "targets of the liar at a rate of %v", maxRate)
+	}
 }
 
 func TestRenewalRateFollowsTheBacklog(t *testing.T) {
