@@ -48,7 +48,7 @@ func (*OrderRequest) GetType() protocol.Type { return protocol.TypeRevocationOrd
 // Code implements [codec.Message].
 func (m *OrderRequest) Code(c *codec.Codec) {
 	codec.List(c, &m.KnownIDs, func(id *OrderID, c *codec.Codec) { c.Array(id[:]) })
-	codec.List(c, &m.Orders, (*Order).Code)
+	codeOrders(c, &m.Orders)
 	c.Require(len(m.KnownIDs) <= MaxOrderCount && len(m.Orders) <= MaxOrderCount)
 }
 
@@ -61,7 +61,7 @@ type OrderReply struct {
 
 // Code implements [codec.Message].
 func (m *OrderReply) Code(c *codec.Codec) {
-	codec.List(c, &m.Orders, (*Order).Code)
+	codeOrders(c, &m.Orders)
 	c.Require(len(m.Orders) <= MaxOrderCount)
 	c.Bool(&m.IsIncomplete)
 }
@@ -198,7 +198,7 @@ func (d *Denylist) HandleRequest(request *OrderRequest) (*OrderReply, error) {
 	for _, id := range request.KnownIDs {
 		delete(missing, id)
 	}
-	return &OrderReply{Orders: slices.Collect(maps.Values(missing))}, nil
+	return &OrderReply{Orders: slices.SortedFunc(maps.Values(missing), compareSigners)}, nil
 }
 
 // ExchangeWithNode delivers orders, which may be empty, and adds the orders of node that its group does not refute.

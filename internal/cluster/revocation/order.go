@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -81,6 +82,28 @@ func (o *Order) Code(c *codec.Codec) {
 	c.Require(len(o.Signer) <= maxCertificateSize)
 	c.Array(o.Signature[:])
 }
+
+// codeOrders omits the signer of an order if that of the previous one equals it. It is most of an order's size.
+func codeOrders(c *codec.Codec, orders *[]Order) {
+	var previous []byte
+	codec.List(c, orders, func(order *Order, c *codec.Codec) {
+		hasPreviousSigner := func() bool { return len(previous) > 0 && bytes.Equal(order.Signer, previous) }
+		isRepeated := hasPreviousSigner()
+		if c.Bool(&isRepeated); isRepeated {
+			c.Array(order.Subject[:])
+			c.Array(order.Signature[:])
+			if order.Signer == nil { // Only a decoder modifies order.
+				order.Signer = previous
+			}
+		} else {
+			order.Code(c)
+		}
+		c.Require(isRepeated == hasPreviousSigner())
+		previous = order.Signer
+	})
+}
+
+func compareSigners(a, b Order) int { return bytes.Compare(a.Signer, b.Signer) }
 
 func (o *Order) getSignedMessage() []byte { return append([]byte(orderLabel), o.Subject[:]...) }
 
