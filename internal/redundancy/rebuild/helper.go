@@ -20,14 +20,14 @@ func (s *Service) computeTerms(ctx context.Context, target identity.Peer, reques
 		if err := checkTarget(current.order, target); err != nil {
 			return err
 		}
-		for index := range current.order.Tasks {
+		s.Gate.RunEach(len(current.order.Tasks), func(index int) {
 			task := &current.order.Tasks[index]
 			if slot, isTarget := task.findSlot(target.Node); isTarget {
 				holder := sharing.Holder{Node: target.Node, Incarnation: target.Incarnation, Stripe: int(task.Stripe), Slot: slot}
 				terms, forms := s.computeTaskTerms(current, task, holder)
 				reply.Terms, reply.Forms = append(reply.Terms, terms...), append(reply.Forms, forms...)
 			}
-		}
+		})
 		records = s.describeTerms(current, s.self, target, reply)
 		return nil
 	})

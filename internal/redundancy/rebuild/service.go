@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/base/background"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
@@ -65,7 +66,8 @@ type ServiceOptions struct {
 	OnStore func(key placement.KeyID)
 	// GetLosses returns the findings of local repair, with at most keyLimit keys in cyclic order from start.
 	GetLosses func(start placement.KeyID, keyLimit int) Losses
-	// MessageLog may be nil.
+	// Gate and MessageLog may be nil.
+	Gate       *background.Gate
 	MessageLog *msglog.Writer
 	Logger     *slog.Logger
 }

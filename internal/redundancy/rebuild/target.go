@@ -70,12 +70,12 @@ func (s *Service) computeSums(ctx context.Context, request *SumRequest) (codec.M
 		return nil, err
 	}
 	results, verified := &Results{Tasks: make([]Result, len(order.Tasks))}, map[int][]byte{}
-	for index := range order.Tasks {
+	s.Gate.RunEach(len(order.Tasks), func(index int) {
 		task := &order.Tasks[index]
 		if slot, isTarget := task.findSlot(s.self.Node); isTarget {
 			verified[index], results.Tasks[index] = verifySums(task, slot, takeTerms(task, replies))
 		}
-	}
+	})
 	return results, s.useSession(request.ID, func(current *session) error {
 		maps.Copy(current.verified, verified)
 		return nil

@@ -17,7 +17,7 @@ func (n *node) createRebuildService(credentials *identity.Credentials) {
 		Map: n.clusterMap, Credentials: credentials, Replica: n.replica, Call: n.callNode, Sync: n.store.Sync, Submit: n.submitCommand,
 		IsActive:      func() bool { return n.getRepairView() != nil },
 		GetSpareSlots: n.agent.GetSpareSlots, GetLosses: n.getLosses,
-		OnStore: n.scheduler.AddKey, MessageLog: n.messageLog, Logger: n.logger,
+		OnStore: n.scheduler.AddKey, Gate: n.gate, MessageLog: n.messageLog, Logger: n.logger,
 	})
 }
 
