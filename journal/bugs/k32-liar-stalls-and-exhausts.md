@@ -14,4 +14,6 @@
 
 **A limit.** A drain waits for every member to report no items. A liar that claims some sends the same replies as an honest node that cannot erase, and removing that one would leave its items. The command names the node, and continues after its replacement.
 
+**A false item in a return** was listed as keeping its stripe handed off until a put or a refresh. A change that requested a renewal for it was written, and dropped, because its cluster test also passed without it. Once the lies end, the deceived home refuses the genuine item, and the return uses a spare (`integration.TestHandoffEndsAfterAForgedItem`). While they continue, the liar would forge the item of each new write too.
+
 **Open.** `rebuild` and a refresh need every home of a stripe, so dropping a slow one from the windows of `rebuild` would only fail the run for honest slow disks too. The rate at which a peer adds to a message log is not limited; that was neither reproduced nor attempted. Each receipt must be logged for the audit, so a limit has to stop reading from the connection.
