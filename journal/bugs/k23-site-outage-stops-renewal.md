@@ -24,4 +24,6 @@ A region that holds two stripes of a key leaves no write quorum, so no refresh o
 
 **Tests:** `TestRenewalContinuesWhileASiteIsUnreachable`, `TestSparesAreRenewedWhileASiteIsDown`; the simulation's dealers hand off too.
 
-**Open.** A model tester saw `TestSparesAreRenewedWhileASiteIsDown` fail in 3 of 21 runs. In the two whose logs were kept, one of about 30 handed-off stripes had not returned 2 minutes after its site, although all nodes were up. The traffic suggests a new copy every 4 s. The cause is unknown.
+**A failing test.** A model tester saw `TestSparesAreRenewedWhileASiteIsDown` fail in 3 of 21 runs. In the two whose logs were kept, one of about 30 handed-off stripes had not returned 2 minutes after its site, although all nodes were up. The traffic suggests a new copy every 4 s. It did not repeat: 24 runs of the commit that recorded it passed, and 48 of a later one.
+
+The likely cause is [a round trip of 0](../test-isolation.md), which a worker takes for unknown, so that it never polls that node. The owner then copies the stripe every 4 s and gets no ballot, as seen. Only the test network had been corrected. The transport now records at least 1 ns, which also covers a coarse clock (`transport.TestSampleOfZeroLeavesTheRoundTripKnown`). No log of the failed runs remains to confirm the cause.

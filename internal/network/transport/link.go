@@ -74,9 +74,12 @@ func (l *link) getFailure() error {
 
 func (l *link) isReachable() bool { return l.getFailure() == nil && !l.isSuspected.Load() }
 
+// minRoundTripTime replaces a sample of 0 from a coarse clock, because an estimate of 0 means that there is none.
+const minRoundTripTime = time.Nanosecond
+
 // recordRoundTrip lowers the estimate. Only the session's reader calls it.
 func (l *link) recordRoundTrip(sample time.Duration) {
-	if int64(sample) < l.roundTripTime.Load() {
+	if sample = max(sample, minRoundTripTime); int64(sample) < l.roundTripTime.Load() {
 		l.roundTripTime.Store(int64(sample))
 	}
 }

@@ -69,16 +69,17 @@ func (s *outboundSession) recordPongLocked(now time.Duration) {
 		return
 	}
 	state.isPingOutstanding = false
+	sample := max(now-state.pingSentAt, minRoundTripTime)
 	if state.pongCount++; state.pongCount == 1 {
 		// The route may differ from the previous connection's. This sample
 		// includes the end of the server's handshake, so another follows at once.
-		s.link.roundTripTime.Store(int64(now - state.pingSentAt))
+		s.link.roundTripTime.Store(int64(sample))
 		state.pongAt = now
 		s.sendPingLocked(now)
 		return
 	}
-	s.link.recordRoundTrip(now - state.pingSentAt)
-	delay := now - state.pingSentAt - time.Duration(s.link.roundTripTime.Load())
+	s.link.recordRoundTrip(sample)
+	delay := sample - time.Duration(s.link.roundTripTime.Load())
 	s.link.pool.overload.addSample(now, delay)
 	s.link.raiseRoundTrip(min(delay, (now-state.pongAt)/roundTripDriftDivisor))
 	state.pongAt = now
