@@ -8,7 +8,7 @@
 
 **One cause, fixed.** Unlike repair, the helpers and targets of a rebuild computed a whole order without yielding to requests. They now use the node's gate (`rebuild.TestHelpersComputeInsideTheGate`).
 
-Three alternating runs of `scripts/bulk-benchmark`, with 2,000 secrets, 150 requests a second, and 40 nodes on 3 cores. Without a rebuild the read p99 was 17 to 31 ms in the first four runs.
+Three alternating runs of `scripts/bulk-benchmark`, with 2,000 secrets, 150 requests a second, and 40 nodes on 3 cores. Without a rebuild the read p99 was 17 to 31 ms.
 
 |Version|Read p99, ms|Stripes a second|
 |-|-|-|
