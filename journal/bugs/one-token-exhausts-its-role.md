@@ -10,7 +10,7 @@
 
 **Tests.** `gateway.TestNewRequestEvictsAStalledOneOfItsAccount`, `login.TestFullRoleAcceptsTheChangesOfAnotherCredential`.
 
-With 2,200 stalled HTTP/2 uploads under the reader's own token, a real gateway refused 0 of 10 reads in each of three runs, against 10 of 10 at 32ddcf31.
+With 2,200 stalled HTTP/2 uploads under the reader's own token, a real gateway refused 0 of 10 reads in each of three runs, against 10 of 10 at 32ddcf31. With 16 stalled listings it refused 0 of 30 listings, against 30, in one run each.
 
 **Cost.** An account can hold twice its requests for a second, and a role twice its entries. A token's ID has 56 random bits, not 64.
 
