@@ -6,10 +6,12 @@
 
 **Cause.** Within a chain the newest link won. Only the records of other chains were checked for a later state.
 
-**Fix.** A path whose newest record has a lower revision than one in an earlier link, and no later put, is named and not restored. `--as-of` restores it. A path that was put after the return is current, because its writer has decided.
+**Fix.** A path whose newest record has a lower revision, version or destroyed version than one in an earlier link, and no later put, is named and not restored. `--as-of` restores it. A path that was put after the return is current, because its writer has decided.
 
 **Cost.** A chain with increments is decoded once more.
 
-**Limit.** Format 3 has no revisions.
+**First attempt.** It compared only revisions. The model tester of the fix showed that one change of the settings after the return hides the rollback again.
 
-**Test.** `migrate.TestIncrementAfterAReturnToSnapshotsHidesNoLaterState`.
+**Limit.** Format 3 has no revisions. A lost soft deletion or change of the settings is hidden once as many changes have followed the return.
+
+**Test.** `migrate.TestIncrementAfterAReturnToSnapshotsHidesNoLaterState`, `TestChangeAfterAReturnToSnapshotsHidesNoLaterState`.

@@ -19,16 +19,16 @@ var errRolledBack = fmt.Errorf("%w: an earlier backup of its chain has a later s
 
 // savedVersion is what orders two records of a path.
 type savedVersion struct {
-	version, incarnation, revision uint64
-	createdAt, putAt               time.Time
-	isDeleted                      bool
-	formatVersion                  int
+	version, incarnation, revision, destroyedVersion uint64
+	createdAt, putAt                                 time.Time
+	isDeleted                                        bool
+	formatVersion                                    int
 }
 
 func newSavedVersion(stored *backupRecord, file *chainFile) savedVersion {
 	return savedVersion{
-		stored.Version, stored.Incarnation, stored.RevisionNumber, stored.CreatedTime, stored.PutTime, stored.IsDeleted,
-		file.header.FormatVersion,
+		stored.Version, stored.Incarnation, stored.RevisionNumber, stored.DestroyedVersion, stored.CreatedTime, stored.PutTime,
+		stored.IsDeleted, file.header.FormatVersion,
 	}
 }
 
@@ -72,9 +72,11 @@ func (c *Chain) readOlderVersions(segment segmentHistory) (map[pathDigest]savedV
 // isRollbackOf reports whether v, of a later link of one chain, is a state that preceded earlier. A path that has
 // been put since is current, whatever its revision.
 func (v savedVersion) isRollbackOf(earlier savedVersion) bool {
-	hasLowerRevision := v.incarnation == earlier.incarnation && v.revision < earlier.revision
+	// None of these falls in one history. Any change after the return raises the revision again.
+	hasLowerCounter := v.incarnation == earlier.incarnation && v.incarnation != 0 &&
+		(v.revision < earlier.revision || v.version < earlier.version || v.destroyedVersion < earlier.destroyedVersion)
 	lacksIncarnation := v.incarnation == 0 && earlier.incarnation != 0 && v.version != 0
-	return (hasLowerRevision || lacksIncarnation) && !v.putAt.After(earlier.putAt)
+	return (hasLowerCounter || lacksIncarnation) && !v.putAt.After(earlier.putAt)
 }
 
 // findRolledBackPaths returns the set of paths whose newest record in the selected chain is a rollback of an earlier one.

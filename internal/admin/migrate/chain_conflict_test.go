@@ -83,3 +83,17 @@ func TestIncrementAfterAReturnToSnapshotsHidesNoLaterState(t *testing.T) {
 	}, listResults(t, Importer{}, chain.ReadRecords))
 	require.Equal(t, "overwritten=2 rewritten=3 unchanged=1", c.describeRestore(ChainOptions{AsOf: beforeReturn}))
 }
+
+func TestChangeAfterAReturnToSnapshotsHidesNoLaterState(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("full", "", "overwritten=1", "destroyed=1")
+	restoreSnapshot := c.TakeSnapshot()
+	c.takeBackup("first", "full", "overwritten=2", "destroy destroyed")
+	restoreSnapshot()
+	c.takeBackup("second", "first", "delete overwritten", "undelete overwritten", "delete destroyed", "undelete destroyed")
+
+	chain, err := c.openChain(ChainOptions{})
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{`"overwritten": ` + errRolledBack.Error(), `"destroyed": ` + errRolledBack.Error()},
+		listResults(t, Importer{}, chain.ReadRecords))
+}
