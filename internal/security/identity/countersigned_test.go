@@ -137,6 +137,32 @@ func TestNewOriginalEndsTheRenewalsOfThePreviousOne(t *testing.T) {
 	requireCertificate(reissued)
 }
 
+func TestExpiredBundleKeepsTheRenewalOfItsKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRenewalFixture(t)
+		f.savePeer(Peer{Role: RoleMapServer})
+		original, err := LoadCertificate(f.certificateFile)
+		require.NoError(t, err)
+		time.Sleep(DefaultLifetime * 2 / 3)
+		renewed, err := f.issueSnapshot(Peer{Role: RoleCollector}).CertifyRenewal(original)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(f.certificateFile+RenewedSuffix, EncodeCertificate(renewed), 0o600))
+		_, err = f.authority.RenewCertificate(f.authorityFile, f.certificateFile, time.Hour)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Hour)
+		credentials, err := LoadCredentials(f.authorityFile, f.certificateFile, f.keyFile)
+		require.NoError(t, err)
+		require.True(t, renewed.Equal(credentials.GetSnapshot().Certificate))
+
+		f.savePeer(Peer{Role: RoleMapServer})
+		_, err = f.authority.RenewCertificate(f.authorityFile, f.certificateFile, time.Hour)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Hour)
+		_, err = LoadCredentials(f.authorityFile, f.certificateFile, f.keyFile)
+		require.ErrorIs(t, err, ErrExpired, "the renewal is that of another key")
+	})
+}
+
 func TestJoinHistoryKeepsTheLastDay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newRenewalFixture(t)

@@ -71,15 +71,25 @@ func verifyRenewal(authorities *x509.CertPool, encodedOriginal []byte, certifica
 	return checkSubject(certificate, peer, key)
 }
 
-// selectCertificate returns the renewal beside certificateFile if it is valid and renews original, and else original.
-// A new certificate in certificateFile thus ends the renewals of the previous one.
+// selectCertificate returns the renewal beside certificateFile if it is valid and continues original, and else original.
 func selectCertificate(
 	authorities *x509.CertPool, certificateFile string, original *x509.Certificate,
 ) *x509.Certificate {
 	renewed, err := LoadCertificate(certificateFile + RenewedSuffix)
-	if err != nil || !GetOriginalCertificate(renewed).Equal(original) ||
+	if err != nil || !continuesCertificate(renewed, original) ||
 		VerifyCertificate(authorities, renewed, x509.ExtKeyUsageClientAuth, time.Time{}) != nil {
 		return original
 	}
 	return renewed
+}
+
+// continuesCertificate reports whether renewed may stand for original. A new certificate ends the renewals of the
+// previous one, unless it has already expired, as in an old bundle, and a renewal of it would grant the same.
+func continuesCertificate(renewed, original *x509.Certificate) bool {
+	if GetOriginalCertificate(renewed).Equal(original) {
+		return true
+	}
+	peer, err := ParsePeer(original)
+	key, _ := original.PublicKey.(ed25519.PublicKey)
+	return err == nil && time.Now().After(original.NotAfter) && IsRenewable(original) && checkSubject(renewed, peer, key) == nil
 }
