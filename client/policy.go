@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -82,17 +83,21 @@ func (f policyField) getKey(clock policyClock) signedset.Key {
 // readValue returns 0 if set lacks f, and at most limit.
 func (f policyField) readValue(set *signedset.Replica, limit uint64) (value uint64) {
 	if entry := cmp.Or(set.GetEntry(f.getKey(clockOfSites)), set.GetEntry(f.getKey(clockOfWriter))); entry != nil {
-		value, _ = binary.Uvarint(entry.Payload)
+		payload := entry.Payload
+		if len(payload) > len(policyChangeID{}) {
+			payload = payload[len(policyChangeID{}):]
+		}
+		value, _ = binary.Uvarint(payload)
 	}
 	return min(value, limit)
 }
 
-func (f policyField) planEntry(set *signedset.Replica, siteTime time.Time, value uint64) signedset.Content {
-	// The read may have missed an interrupted change, but the sites' time exceeds its version. A version from
-	// one fast clock would outrank the later changes.
-	version := max(getPolicyVersion(set)+1, uint64(max(siteTime.UnixMilli(), 0)))
-	return signedset.Content{Key: f.getKey(clockOfSites), Version: version, Payload: binary.AppendUvarint(nil, value)}
-}
+// policyChangeID is random, and precedes the value in a payload. It is longer than a payload of an earlier release,
+// which has only the value.
+//
+// Invariant: all fields order two changes alike. The entries of a change share their version, and the set compares the
+// payloads of equal versions, which the ID then decides.
+type policyChangeID [16]byte
 
 func (c *Client) decodePolicy(set *signedset.Replica) Policy {
 	retention := time.Duration(fieldRetentionMicroseconds.readValue(set, uint64(register.MaxRetention))) * time.Microsecond
@@ -185,18 +190,28 @@ func (c *Client) UpdatePolicy(ctx context.Context, change PolicyChange) error {
 }
 
 func (p PolicyChange) planEntries(set *signedset.Replica, siteTime time.Time) (contents []signedset.Content) {
+	// The read may have missed an interrupted change, but the sites' time exceeds its version. A version from
+	// one fast clock would outrank the later changes.
+	version := max(getPolicyVersion(set)+1, uint64(max(siteTime.UnixMilli(), 0)))
+	var id policyChangeID
+	rand.Read(id[:])
+	addEntry := func(field policyField, value uint64) {
+		contents = append(contents, signedset.Content{
+			Key: field.getKey(clockOfSites), Version: version, Payload: binary.AppendUvarint(id[:], value),
+		})
+	}
 	if p.MaxVersions != nil {
-		contents = append(contents, fieldMaxVersions.planEntry(set, siteTime, uint64(*p.MaxVersions)))
+		addEntry(fieldMaxVersions, uint64(*p.MaxVersions))
 	}
 	if p.RequiresCAS != nil {
 		var value uint64
 		if *p.RequiresCAS {
 			value = 1
 		}
-		contents = append(contents, fieldRequiresCAS.planEntry(set, siteTime, value))
+		addEntry(fieldRequiresCAS, value)
 	}
 	if p.VersionRetention != nil {
-		contents = append(contents, fieldRetentionMicroseconds.planEntry(set, siteTime, uint64(p.VersionRetention.Microseconds())))
+		addEntry(fieldRetentionMicroseconds, uint64(p.VersionRetention.Microseconds()))
 	}
 	return contents
 }
