@@ -112,7 +112,7 @@ func (r *Report) listAuditProblems(now time.Time) (problems []Problem) {
 			problem.Action, problem.Command = "Start the collector on "+host+":", formatStartCommand(host)
 		case hasAuditFailed(collector, now):
 			problem.State, problem.Text, problem.mayFollowOutage = StateActionRequired, "The audit has failed", true
-			problem.Action, problem.Command = "Read the audit's findings on "+host+":", "sharevault audit"
+			problem.Action, problem.Command = "Read the audit's findings on "+host+":", formatAuditCommand(host)
 		case r.isAuditBehind(collector, now):
 			problem.Text = fmt.Sprintf("The audit is over %.0f min behind", MaxAuditLag.Minutes())
 			problem.Action = "Read the collector's output on " + host + ":"

@@ -44,6 +44,15 @@ func formatLogCommand(host, kind string) string {
 	return fmt.Sprintf(`ssh root@%s 'journalctl -n 50 -u "sharevault-%s@*"'`, host, kind)
 }
 
+// formatAuditCommand returns a command that audits the logs of the collector on host. Its bundle's units name it.
+func formatAuditCommand(host string) string {
+	if isLocalHost(host) {
+		return "sharevault audit"
+	}
+	return fmt.Sprintf(`ssh root@%s 'sharevault audit --map /etc/sharevault/cluster.json --authority /etc/sharevault/ca.pem `+
+		`--dir /var/lib/sharevault/collector-$(sed -n "s/^sharevault-collector@//p" /etc/sharevault/units | cut -d. -f1)'`, host)
+}
+
 // formatDiskCommand returns a command that shows the I/O stalls of host, and ends the limits of a local cluster.
 func formatDiskCommand(host string) string {
 	if isLocalHost(host) {

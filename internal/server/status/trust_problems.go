@@ -44,6 +44,9 @@ func (r *Report) createAccusationProblem() Problem {
 		State: StateActionRequired, Text: formatQuantity(len(r.Accusations), "node") + " reported for false evidence",
 		Action: "Find out which of the two nodes is faulty:", Command: "sharevault audit",
 	}
+	if len(r.LogCollectors) > 0 {
+		problem.Command = formatAuditCommand(getHost(r.LogCollectors[0].Address))
+	}
 	if first := r.Accusations[0]; first.IsConfirmed {
 		problem.Action = "Power off node " + first.Node + ", and replace it:"
 		problem.Command = formatReplaceCommand(first.id)
