@@ -194,9 +194,16 @@ func (i *Importer) checkRecords(source Source) Source {
 }
 
 func (i *Importer) checkVersion(record *Record) error {
-	version := record.original.Version
-	if i.KeepsVersions && record.Value != nil && (version == 0 || version > client.MaxImportedVersion) {
+	switch original := &record.original; {
+	case !i.KeepsVersions || record.Value == nil:
+		return nil
+	case original.Version == 0:
 		return fmt.Errorf("--keep-versions needs a version from 1 to %d, which the record lacks", client.MaxImportedVersion)
+	case original.Version > client.MaxImportedVersion:
+		return fmt.Errorf("the version exceeds %d, the highest that --keep-versions keeps; import the record without that flag",
+			client.MaxImportedVersion)
+	case record.hasInvalidTime || !original.CreatedAt.IsZero() && original.CreatedAt.UnixMicro() <= 0:
+		return fmt.Errorf("--keep-versions cannot keep the %s, expected a time after 1970 in RFC 3339", createdTimeName)
 	}
 	return nil
 }

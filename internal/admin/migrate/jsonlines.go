@@ -138,7 +138,7 @@ func (r *Record) parseJSON(text []byte) error {
 	r.isExported = members[createdTimeName] != nil
 	// Only --keep-versions needs these two, and it refuses version 0.
 	_ = json.Unmarshal(members[versionName], &r.original.Version)
-	_ = json.Unmarshal(members[createdTimeName], &r.original.CreatedAt)
+	r.hasInvalidTime = r.isExported && json.Unmarshal(members[createdTimeName], &r.original.CreatedAt) != nil
 	if members[incarnationName] != nil || members[putTimeName] != nil {
 		var origin provenance
 		if json.Unmarshal(text, &origin) != nil {

@@ -38,6 +38,8 @@ type Record struct {
 	isResumed bool
 	// original is zero unless the source numbers its versions.
 	original client.Metadata
+	// hasInvalidTime is true if the source has a creation time that original lacks.
+	hasInvalidTime bool
 	// earlierVersions is empty unless the import keeps versions. The oldest comes first.
 	earlierVersions []client.Secret
 	// history is nil unless the import keeps the versions of a server.

@@ -187,6 +187,24 @@ func TestKeptVersionsReplaceNoOtherSecretUnasked(t *testing.T) {
 	require.Contains(t, lines[0], "--keep-versions needs a version")
 }
 
+func TestKeptVersionsRefuseWhatTheyCannotKeep(t *testing.T) {
+	for members, expected := range map[string]string{
+		`"version":3,"created_time":"2027-01-07T14:20:31Z"`: "create a",
+		`"version":3`:                                       "create a",
+		`"version":3,"created_time":"yesterday"`:            "cannot keep the created_time",
+		`"version":3,"created_time":1799331631`:             "cannot keep the created_time",
+		`"version":3,"created_time":"1969-01-07T14:20:31Z"`: "cannot keep the created_time",
+		`"version":281474976710657`:                         "without that flag",
+	} {
+		text := `{"path":"a","value":"1",` + members + "}\n"
+		for _, keepsVersions := range []bool{true, false} {
+			importer := Importer{Store: new(clienttest.MemoryStore), KeepsVersions: keepsVersions}
+			require.Contains(t, listResults(t, importer, newTextSource(text, FileOptions{}))[0], expected, members)
+			expected = "create a"
+		}
+	}
+}
+
 func TestMirrorDeletesOnlyWhatVaultConfirmsAbsent(t *testing.T) {
 	vault := &mockVault{paths: []string{"a/deleted", "a/hidden", "a/kept", "b"}, deniedPrefix: "data/a/denied"}
 	source, err := vault.openSource(t, VaultOptions{Selection: Selection{"a"}})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
@@ -43,6 +44,28 @@ func TestOnlyARecreatedRingTreatsAnUnknownKeyAsLost(t *testing.T) {
 		}
 		require.NoError(t, writerkey.CreateClusterRing(c.getFile("recreated.keys"), writerkey.NewClusterID(c.clusterMap.Salt)))
 		require.ErrorAs(t, readError(c.openClientWithRing("recreated.keys", identity.RoleClient)), new(*client.UnreadableError))
+	})
+}
+
+func TestRewriteContinuesPastAVersionOfALostRing(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		require.NoError(t, c.client.UpdatePolicy(t.Context(), client.PolicyChange{MaxVersions: new(3)}))
+		c.writeSecrets(c.client, secretSet{"path": []byte("lost")})
+		require.NoError(t, writerkey.CreateClusterRing(c.getFile("recreated.keys"), writerkey.NewClusterID(c.clusterMap.Salt)))
+		c.declareWriterKey("recreated.keys")
+		c.writeSecrets(c.openClientWithRing("recreated.keys", identity.RoleClient), secretSet{"path": []byte("restored")})
+
+		recreated, err := writerkey.LoadRing(c.getFile("recreated.keys"))
+		require.NoError(t, err)
+		rotated, addedID := recreated.AddKey()
+		rotated, err = rotated.ActivateKey(addedID)
+		require.NoError(t, err)
+		require.NoError(t, rotated.SaveCopy(c.getFile("rotated.keys")))
+		vault := c.openClientWithRing("rotated.keys", identity.RoleClient)
+		usage, err := keyadmin.ScanValues(t.Context(), vault, keyadmin.ScanOptions{RewriteRing: rotated})
+		require.NoError(t, err)
+		require.Equal(t, 1, usage.ValueCounts[addedID.String()])
+		require.Equal(t, 1, usage.UnreadableOldCount)
 	})
 }
 
