@@ -55,8 +55,9 @@ func bootstrapCluster(ctx context.Context, flags *clientFlags, timeout time.Dura
 	if err != nil {
 		return nil, err
 	}
-	// Only a new cluster has no former service. The nodes serve afterwards, so an interrupted bootstrap can be repeated.
-	if !report.IsServing && report.MapVersion == 0 && collector.CheckEmptyCluster(report) == nil {
+	// Invariant: the first service is formed before any node serves. So only a new cluster has no former service,
+	// and an interrupted bootstrap can be repeated.
+	if collector.IsNewCluster(report) {
 		if err := formFirstMapService(ctx, flags); err != nil {
 			return nil, fmt.Errorf("form the map service: %w", err)
 		}

@@ -94,8 +94,11 @@ func formatMap(clusterMap *placement.Map) string {
 
 // publishMap publishes the next version of the map, with the changes of edit.
 func publishMap(command *cobra.Command, flags *clientFlags, publishesWithoutNodes bool, edit func(*placement.Map) error) (version uint64, err error) {
-	err = runMapSession(command, flags, func(session *rebalance.Session) error {
-		session.PublishesWithoutNodes = publishesWithoutNodes
+	openSession := rebalance.OpenSession
+	if publishesWithoutNodes {
+		openSession = rebalance.OpenSessionWithoutNodes
+	}
+	err = runOpenedMapSession(command, flags, openSession, func(session *rebalance.Session) error {
 		next := session.GetMap().CreateSuccessor()
 		err := edit(next)
 		if err == nil {

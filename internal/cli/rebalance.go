@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -36,11 +37,19 @@ func (f *selectionFlags) getSelection() rebalance.Selection {
 
 // runMapSession calls use with a session of the operator of flags.
 func runMapSession(command *cobra.Command, flags *clientFlags, use func(*rebalance.Session) error) error {
+	return runOpenedMapSession(command, flags, rebalance.OpenSession, use)
+}
+
+func runOpenedMapSession(
+	command *cobra.Command, flags *clientFlags,
+	openSession func(context.Context, *config.Client, rebalance.MapService) (*rebalance.Session, error),
+	use func(*rebalance.Session) error,
+) error {
 	settings, err := config.LoadClient(flags.getOperatorConfigFile())
 	if err != nil {
 		return err
 	}
-	session, err := rebalance.OpenSession(command.Context(), settings, nil)
+	session, err := openSession(command.Context(), settings, nil)
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,13 @@
-# Open leads on forming the map service
+# Forming the map service could be refused, or form a second one
 
-A model tester found these by reading 0a462f7 and 0a30b28. None is reproduced, fixed or tested.
+**Found by** a model tester, by reading 0a462f7 and 0a30b28. The second and third lead then failed on real processes.
 
-|Lead|Code|Possible effect|
-|-|-|-|
-|`EstablishAgreement` ignores a later map on a lone reachable node of an excluded group|`AdoptLatestMap` needs 2 members of a group as witnesses, and the final comparison in `mapsync/agreement.go` skips all nodes of `excludedGroups`|The service is formed anew although a running node has a later map, so the map can fork|
-|`--without-nodes` is refused while the service is empty and all nodes are unreachable, although the runbook prescribes it|`Session.loadLatestMap` calls `AdoptLatestMap` for an empty service, before the flag applies|No address can change until enough nodes answer at their earlier addresses|
-|`bootstrap` can form a second service on an empty, restarting cluster with map version 0|`bootstrapCluster` treats a cluster as new if it is not serving, is empty and has version 0|Two services order versions, if the first still runs at other addresses|
+|Lead|Cause|Fix|Test|
+|-|-|-|-|
+|A new service ignored the later map of a lone node|The agreement skipped the nodes of excluded groups|None was needed any more. Generations have replaced that code, and the lone node adopts the new generation|`mapsync.TestLaterMapOfALoneNodeForksNoGeneration`, which passed unchanged|
+|`--without-nodes` was refused until the first change of the map|For an empty service, a session surveyed the nodes before the flag applied|The flag waives a survey that too few nodes answer, unless even one of them has another map|`integration.TestFirstChangeOfTheMapNeedsNoNodes`, `mapsync.TestLaterMapOfALoneNodePreventsAWaiverOfTheSurvey`|
+|`bootstrap` formed a second service for an empty cluster that did not serve|Those conditions also hold for a new cluster|The first service precedes the first complete disk, so nodes report that flag, and one such disk excludes a new cluster|`integration.TestBootstrapFormsNoSecondServiceForAnEmptyCluster`|
 
-None has a trivial fix. Believing one node lets a lying node block `configure`. Skipping the survey lets an outdated directory revert changes. The three conditions of `bootstrap` also hold for a new cluster, so it needs further evidence.
+**Rejected.** Storing the first map at `bootstrap` would not help the existing clusters.
+
+**Cost.** One flag in the node's status. If an earlier release has emptied the service of a changed cluster, `--without-nodes` from an outdated directory publishes a successor of an outdated map; by reading, it can then revert an address. An empty cluster that has lost every disk is a new one to `bootstrap`.

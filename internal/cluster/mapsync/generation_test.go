@@ -150,6 +150,30 @@ func TestHiddenMapOfALaterVersionRevertsNoAddress(t *testing.T) {
 	}
 }
 
+func TestLaterMapOfALoneNodeForksNoGeneration(t *testing.T) {
+	c := startExchangerCluster(t)
+	loneNode := placement.NodeID{Group: 4}
+	require.NoError(t, c.nodes[loneNode].InstallDocument(EncodeMap(c.signSuccessor(c.initial, startFirstMove))))
+	c.setUnreachable(listGroupNodes(4)[1:])
+	first := c.prepareGeneration(c.openOperator(), Waiver{OmittedGroups: []placement.GroupID{4}})
+	c.installMap(first, 0, 1, 2, 3)
+	c.setUnreachable(nil)
+	require.NoError(t, c.nodes[loneNode].ExchangeMap(t.Context(), placement.NodeID{}))
+	for _, node := range []placement.NodeID{loneNode, {}} {
+		require.Equal(t, first.GetFingerprint(), c.nodes[node].Map.Get().GetFingerprint(), "node %v", node)
+	}
+}
+
+func TestLaterMapOfALoneNodePreventsAWaiverOfTheSurvey(t *testing.T) {
+	c := startExchangerCluster(t)
+	c.setUnreachable(listGroupNodes(0, 1, 2, 3, 4)[1:])
+	require.ErrorIs(t, c.openOperator().AdoptLatestMap(t.Context()), ErrTooFewAnswers)
+	require.NoError(t, c.nodes[placement.NodeID{}].InstallDocument(EncodeMap(c.signSuccessor(c.initial, newAddressEdit(1)))))
+	err := c.openOperator().AdoptLatestMap(t.Context())
+	require.ErrorContains(t, err, "has another cluster map")
+	require.NotErrorIs(t, err, ErrTooFewAnswers)
+}
+
 // The nodes have version 1, and the operator's machine has version 3 of another lineage.
 func TestForkWithMovesInOneLineageHasASuccessorWithTheMoves(t *testing.T) {
 	for name, edits := range map[string][2]func(*placement.Map){

@@ -29,6 +29,9 @@ const (
 // ErrForkedMap reports two lineages of the map, or a map service that has another one than the nodes.
 var ErrForkedMap = errors.New("the cluster has two maps with one version, or from two map services")
 
+// ErrTooFewAnswers reports a survey that too few nodes have answered, of which none has a later or another map.
+var ErrTooFewAnswers = errors.New("too few nodes answer")
+
 func newForkError(node placement.NodeID, version uint64) error {
 	return fmt.Errorf("%w: node %v has another version %d; run `sharevault map recover`", ErrForkedMap, node, version)
 }
@@ -100,10 +103,16 @@ func (e *Exchanger) adoptSurveyedMap(ctx context.Context) (*placement.Map, map[p
 		return nil, nil, fmt.Errorf("node %v has cluster map version %d, which too few nodes have confirmed",
 			node, replies[node].Version)
 	}
-	if err := checkSurveyCoverage(used, replies); err != nil {
-		return nil, nil, err
-	}
 	isForked := func(reply Offer) bool { return used.IsForkedFrom(reply.Version, reply.Fingerprint) }
+	if err := checkSurveyCoverage(used, replies); err != nil {
+		// The other members of its group may be unreachable, so one node suffices to prevent a waiver.
+		for node, reply := range replies {
+			if isLater(reply) || isForked(reply) {
+				return nil, nil, fmt.Errorf("%w, and node %v has another cluster map, of version %d", err, node, reply.Version)
+			}
+		}
+		return nil, nil, fmt.Errorf("%w: %w", ErrTooFewAnswers, err)
+	}
 	if node, isFound := findWitness(used, replies, isForked); isFound {
 		return nil, nil, newForkError(node, used.Version)
 	}

@@ -71,10 +71,20 @@ type Session struct {
 // OpenSession finds the latest map, in the map service or on the nodes. settings must name
 // an operator certificate. A nil service selects the servers of settings.
 func OpenSession(ctx context.Context, settings *config.Client, service MapService) (*Session, error) {
+	return openSession(ctx, settings, service, false)
+}
+
+// OpenSessionWithoutNodes is [OpenSession] with [Session.PublishesWithoutNodes], which it also applies to an empty service.
+func OpenSessionWithoutNodes(ctx context.Context, settings *config.Client, service MapService) (*Session, error) {
+	return openSession(ctx, settings, service, true)
+}
+
+func openSession(ctx context.Context, settings *config.Client, service MapService, publishesWithoutNodes bool) (*Session, error) {
 	s, err := createSession(settings, service)
 	if err != nil {
 		return nil, err
 	}
+	s.PublishesWithoutNodes = publishesWithoutNodes
 	if err := s.loadLatestMap(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -118,7 +128,8 @@ func (s *Session) loadLatestMap(ctx context.Context) error {
 	}
 	if document == nil {
 		// An earlier release formed empty services in a changed cluster, so ask every node.
-		if err := s.maps.AdoptLatestMap(ctx); err != nil {
+		err := s.maps.AdoptLatestMap(ctx)
+		if isWaived := s.PublishesWithoutNodes && errors.Is(err, mapsync.ErrTooFewAnswers); err != nil && !isWaived {
 			return fmt.Errorf("the map service is empty, and the latest cluster map of the nodes is unknown: %w", err)
 		}
 		installed = s.maps.Map.Get()

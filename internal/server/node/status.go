@@ -30,6 +30,7 @@ func (n *node) getStatus() *status.Node {
 	report.UndecodableRetainedCount = uint64(repairs.UndecodableRetainedCount)
 	report.AwaitingRetainedCount = uint64(repairs.RetainedItemCount)
 	report.OperatorRebuildItemCount, report.AutomaticRebuildItemCount = n.rebuild.GetStoredCounts()
+	report.HasCompleteDisk = n.replica.IsComplete()
 	installed := n.clusterMap.Get()
 	report.MapVersion, report.MapFingerprint = installed.Version, installed.GetFingerprint()
 	report.InheritedVersion, report.Life = n.replica.GetInheritedVersion(), n.replica.Life

@@ -43,6 +43,19 @@ func (c *Collector) CheckEmptyCluster(report *Report) error {
 	return nil
 }
 
+// IsNewCluster reports whether report shows every node reachable, with the first map and a disk that has never served.
+func (c *Collector) IsNewCluster(report *Report) bool {
+	if report.MapVersion != 0 || c.CheckEmptyCluster(report) != nil {
+		return false
+	}
+	for id := range c.clusterMap.AllNodes() {
+		if report.FindNode(id).HasCompleteDisk {
+			return false
+		}
+	}
+	return true
+}
+
 // BootstrapNodes makes the nodes of a new cluster serve. It changes nothing unless
 // report shows every node reachable and without a record: a node with an empty disk
 // must not answer for a record that another node holds.

@@ -111,6 +111,8 @@ type Node struct {
 	Version     string                `json:"version"`
 	Incarnation placement.Incarnation `json:"incarnation"`
 	IsCaughtUp  bool                  `json:"is_caught_up"`
+	// HasCompleteDisk is true if the node has been bootstrapped, or has caught up, in any life on this disk.
+	HasCompleteDisk bool `json:"-"`
 	// MapVersion is the version of the node's cluster map.
 	MapVersion uint64 `json:"-"`
 	// MapFingerprint distinguishes the maps of that version.
@@ -168,7 +170,7 @@ func (n *Node) Code(c *codec.Codec) {
 	c.Array(n.KeyFingerprint[:])
 	codec.Index(c, &n.MaxMissingShareCount, placement.SharesPerStripe+1)
 	n.Resources.Code(c)
-	for _, flag := range []*bool{&n.IsCaughtUp, &n.IsScanComplete, &n.IsDiskFull} {
+	for _, flag := range []*bool{&n.IsCaughtUp, &n.IsScanComplete, &n.IsDiskFull, &n.HasCompleteDisk} {
 		c.Bool(flag)
 	}
 	c.String(&n.StorageProblem)
