@@ -10,4 +10,4 @@
 
 **Cost.** A catch-up that lasts over 10 s can overlap with queries for the buckets that still differ.
 
-**Test.** `sim.TestHandoffGroupErasesBeforeItHasCaughtUp`. [An interrupted erasure still waits](interrupted-erasure-waits-for-the-catch-up.md).
+**Test.** `sim.TestHandoffGroupErasesBeforeItHasCaughtUp`. [An interrupted erasure](interrupted-erasure-waits-for-the-catch-up.md) was fixed later.

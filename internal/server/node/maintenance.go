@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/base/timing"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
@@ -25,6 +26,8 @@ const (
 	scrubBytesPerSecond = 4 << 20
 	// firstScrubDelay keeps the first scrub clear of the repair that follows a start.
 	firstScrubDelay = 30 * time.Second
+	// erasureResumeDelay exceeds an ordinary catch-up, after which one scan of the items suffices.
+	erasureResumeDelay = 30 * time.Second
 	// failureLogInterval limits the warnings of a catch-up that keeps failing.
 	failureLogInterval = 10 * time.Second
 )
@@ -41,6 +44,7 @@ func (n *node) runLoops() {
 	defer loops.WaitForTasks()
 	loops.StartTask(func() { n.scheduler.Run(n.ctx) })
 	loops.StartTask(n.runSweeps)
+	loops.StartTask(n.resumeErasures)
 	loops.StartTask(n.runMapExchanges)
 	loops.StartTask(n.runInheritance)
 	loops.StartTask(n.runSuspensionMerges)
@@ -132,6 +136,30 @@ func (n *node) runSweeps() {
 			n.broker.RequestMaintenance(n.replica, resolution.Path, resolution.Command, func(bool) { resolvingCount.Add(-1) })
 		}
 	}
+}
+
+// resumeErasures keeps a catch-up that lasts as long as an outage from delaying erasures: those of the earlier life,
+// and those of the commits that the node has missed.
+func (n *node) resumeErasures() {
+	if !n.waitForWakeup(erasureResumeDelay, nil) {
+		return
+	}
+	n.repeatAttempts("resume the erasures", nil, func() (bool, error) {
+		err := n.replica.ResumeErasures(n.ctx)
+		return err == nil, err
+	})
+	random := rand.New(n.runtime)
+	for !n.replica.IsReady() && n.waitForWakeup(partnerSyncInterval, nil) {
+		// A catch-up that can proceed transfers the same records within the site.
+		if n.replica.IsComplete() && n.isCatchUpBlocked() {
+			n.logFailure("synchronize records", n.catchUp.SynchronizePartner(n.ctx, random))
+		}
+	}
+}
+
+func (n *node) isCatchUpBlocked() bool {
+	view, gap := n.catchUp.GetView(), n.catchUp.GetEvidenceGap()
+	return view == nil || view.Members.Count() < placement.MinActiveMemberCount || !gap.IsZero()
 }
 
 func (n *node) scanItems() {

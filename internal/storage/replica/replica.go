@@ -110,7 +110,7 @@ type Replica struct {
 	needsSweep [placement.RangeCount]atomic.Bool
 	leases     leaseTable
 	// initialItems is nil from the start of the first [Replica.ScanItems].
-	initialItems *itemSums
+	initialItems atomic.Pointer[itemSums]
 	retired      retirementQueue
 	departed     retirementQueue
 	// destroys has the destroyed keys that may have a departure, and lateCommits the keys outside the group's ranges

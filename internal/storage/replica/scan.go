@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
@@ -28,6 +29,14 @@ type itemSums struct {
 
 func newItemSums(itemCount int) *itemSums {
 	return &itemSums{seed: maphash.MakeSeed(), sums: make([]atomic.Uint64, itemCount/itemsPerSum+1)}
+}
+
+func (s *itemSums) cloneSums() *itemSums {
+	clone := &itemSums{seed: s.seed, sums: make([]atomic.Uint64, len(s.sums))}
+	for index := range s.sums {
+		clone.sums[index].Store(s.sums[index].Load())
+	}
+	return clone
 }
 
 func (s *itemSums) getSum(writeID sharing.WriteID) *atomic.Uint64 {
@@ -53,6 +62,31 @@ func (s *itemSums) isUnexplained(id store.ID) bool { return s.getSum(sharing.Wri
 // removes corrupt items, whose number it returns. Calls must not be concurrent.
 func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 	var removedCount atomic.Int64
+	// An attempt that fails leaves no sums, so the next classifies all items.
+	err := r.classifyStoredItems(ctx, r.initialItems.Swap(nil), func(id store.ID) {
+		if r.Storage.Delete(TableItems, id) == nil {
+			removedCount.Add(1)
+		}
+	})
+	r.hasScannedItems.Store(err == nil)
+	return int(removedCount.Load()), err
+}
+
+// ResumeErasures classifies the stored items of a node that has not caught up, so that a restart delays no erasure.
+// It may run concurrently with [Replica.ScanItems], which it does not replace.
+//
+// Invariant: it erases only what the earlier life would have erased without its restart. So it keeps each item that
+// it cannot decode, and does nothing on a disk with known damage, from which an operator may need to recover.
+func (r *Replica) ResumeErasures(ctx context.Context) error {
+	sums := r.initialItems.Load()
+	if sums == nil || !r.IsComplete() {
+		return nil
+	}
+	return r.classifyStoredItems(ctx, sums, func(store.ID) {})
+}
+
+// classifyStoredItems classifies each item that initialSums, which may be nil, does not show as current.
+func (r *Replica) classifyStoredItems(ctx context.Context, initialSums *itemSums, onCorruptItem func(store.ID)) error {
 	visitItems := func(isSelected func(store.ID) bool, visit func(*register.Item)) error {
 		// Half of the processors remain for requests.
 		options := store.VisitOptions{
@@ -68,24 +102,20 @@ func (r *Replica) ScanItems(ctx context.Context) (int, error) {
 			}
 			if clear(scratch.item.Data); err == nil {
 				visit(&scratch.item)
-			} else if r.Storage.Delete(TableItems, id) == nil {
-				removedCount.Add(1)
+			} else {
+				onCorruptItem(id)
 			}
 			return nil
 		})
 	}
-	// An attempt that fails leaves the sums incomplete, so the next classifies all items.
-	var isUnexplained func(store.ID) bool
-	var err error
-	if sums := r.initialItems; sums != nil {
-		r.initialItems, isUnexplained = nil, sums.isUnexplained
-		err = visitItems(nil, func(item *register.Item) { sums.subtractItem(&item.ItemHeader) })
+	if initialSums == nil {
+		return visitItems(nil, r.classifyScannedItem)
 	}
-	if err == nil {
-		err = visitItems(isUnexplained, r.classifyScannedItem)
+	sums := initialSums.cloneSums()
+	if err := visitItems(nil, func(item *register.Item) { sums.subtractItem(&item.ItemHeader) }); err != nil {
+		return err
 	}
-	r.hasScannedItems.Store(err == nil)
-	return int(removedCount.Load()), err
+	return visitItems(sums.isUnexplained, r.classifyScannedItem)
 }
 
 // RescanItem classifies an item that has become readable, which [Replica.ScanItems] may have skipped.
@@ -99,6 +129,11 @@ func (r *Replica) RescanItem(writeID sharing.WriteID) {
 func (r *Replica) classifyScannedItem(item *register.Item) {
 	// A record that cannot be read has already stopped the replica.
 	_ = r.trackItem(item.Key, func(state *keyState) error {
+		if slices.ContainsFunc(state.undecided, func(known undecidedItem) bool {
+			return known.isFromEarlierLife && known.header.WriteID == item.WriteID
+		}) {
+			return nil
+		}
 		r.classifyItem(state, undecidedItem{header: item.ItemHeader, storedAt: r.GetTime(), isFromEarlierLife: true})
 		return nil
 	})

@@ -45,3 +45,29 @@ func TestScanClassifiesEachItemThatIsNotCurrentAndReadsFewRecords(t *testing.T) 
 	require.False(t, restarted.HasItem(getTestWriteID("p0", 1)))
 	require.Equal(t, secretCount+2, f.Storage.Count(replica.TableItems))
 }
+
+func TestResumedErasuresNeedACompleteDiskAndKeepUndecodableItems(t *testing.T) {
+	for _, isComplete := range []bool{false, true} {
+		f := newReadFixture(t)
+		f.commitVersion("ended", 1)
+		f.addItem("ended", 1, 1)
+		f.commitVersion("ended", 2) // The process ends before it erases version 1.
+		f.addItem("ended", 2, 1)
+		f.addItem("undecided", 1, 2)
+		require.NoError(t, f.Storage.Put(replica.TableItems, store.ID{1}, []byte("undecodable")))
+		require.NoError(t, f.SetComplete(isComplete))
+
+		restarted, err := replica.Open(f.Options)
+		require.NoError(t, err)
+		require.NoError(t, restarted.ResumeErasures(t.Context()))
+		f.now += time.Minute
+		restarted.Sweep(0)
+		require.Equal(t, !isComplete, restarted.HasItem(getTestWriteID("ended", 1)))
+		require.True(t, restarted.HasItem(getTestWriteID("ended", 2)))
+
+		removedCount, err := restarted.ScanItems(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, 1, removedCount)
+		require.Equal(t, 1, restarted.CountEarlierItems(1), "two scans track the undecided item once")
+	}
+}

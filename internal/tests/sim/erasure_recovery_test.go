@@ -8,7 +8,6 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/testbed/history"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // restartHandoffGroup stops the handoff group of a put, and starts 6 homes again, which are too few to catch up.
@@ -56,13 +55,38 @@ func TestHandoffGroupErasesBeforeItHasCaughtUp(t *testing.T) {
 	require.Equal(t, placement.StripeCount*placement.SlotsPerStripe, itemCount, "items of a write that has not ended")
 }
 
-// The group stops between the commit of a destroy and the erasure. Only the scan after a catch-up finds those items.
-func TestInterruptedErasureWaitsForTheCatchUp(t *testing.T) {
+// The group stops between the commit of a destroy and the erasure.
+func TestInterruptedErasureResumesBeforeTheCatchUp(t *testing.T) {
 	t.Parallel()
 	itemCount, completeRestart := restartHandoffGroup(t, func(s *handoffScenario) {
 		s.runWrite(history.Destroy)
 		s.world.runFor(1500 * time.Millisecond)
 	}, skipStep)
-	knownbugtest.ExpectSymptom(t, "interrupted-erasure-waits-for-the-catch-up", itemCount > 1, "%d items remain", itemCount)
+	require.Equal(t, 1, itemCount, "only the home that stays down keeps its item")
 	require.Zero(t, completeRestart())
+}
+
+// A primary group is down during a destroy, and too few of its members return to catch up.
+func TestPrimaryGroupErasesAMissedDestroyBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	w, layout := startPolledWorld()
+	t.Cleanup(w.stopTasks)
+	s := &handoffScenario{client: &client{endpoint: w.newClientEndpoint(hostIndex(len(w.machines)))}, t: t, path: w.paths[0]}
+	s.runWrite(history.Put)
+	writeID := s.path.chosen.State.WriteID
+	w.runFor(time.Minute)
+	var machines []*machine
+	for _, member := range placement.GetPositions(layout.Key, layout.Primaries[3]) {
+		machines = append(machines, w.getMachine(placement.NodeID{Group: layout.Primaries[3], Member: member}))
+		machines[len(machines)-1].crashNode()
+	}
+	s.runWrite(history.Destroy)
+	w.runFor(10 * time.Second) // No commit notice is in flight at the start.
+	for _, m := range machines[:placement.MinActiveMemberCount-1] {
+		m.startNode(false)
+	}
+	w.runFor(3 * time.Minute)
+	require.NoError(t, w.checker.violation)
+	require.False(t, machines[0].life.replica.IsReady())
+	require.Equal(t, 1, w.countItems(writeID), "only the home that stays down keeps its item")
 }
