@@ -152,6 +152,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The ageing run](ageing.md)
 - [Long verification runs](verification-runs.md)
 - [Independent check of the promises](promise-check.md)
+- [The fate of the testers' leads](leads.md)
 - [The 103 bug scripts on the release candidate](bug-script-runs.md)
 - [Making CI independent of the machine's load](test-isolation.md)
 - [Site emulation](site-emulation.md)
