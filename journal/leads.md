@@ -27,7 +27,7 @@ Model testers of 9494dd22 listed these leads, and had no time for them. A model 
 |Storage|Short epochs starve retained versions; surveys are charged late|Fixed: [frequent-epochs-stop-repair](bugs/frequent-epochs-stop-repair.md)|
 ||Handoff sites that miss a destroy keep 8 shares|Fixed: [cut-off-handoff-region-keeps-destroyed-secrets](bugs/cut-off-handoff-region-keeps-destroyed-secrets.md), [restarted-handoff-region-keeps-destroyed-secrets](bugs/restarted-handoff-region-keeps-destroyed-secrets.md)|
 ||A restart leaks bindings|Fixed: [restart-leaks-bindings](bugs/restart-leaks-bindings.md)|
-||A segment with a bad sector is not erased for an hour|Not examined; see [a related fix](bugs/postponed-segment-causes-repeated-compaction.md)|
+||A segment with a bad sector is not erased for an hour|Outside the promise: the [bounds of erasure](../docs/reference/threat-model.md#erasure) need a disk that works|
 ||`recover` skips disks at the descriptor limit|Fixed: [recover-skips-disks-at-descriptor-limit](bugs/recover-skips-disks-at-descriptor-limit.md)|
 ||`status` counts retained versions as secrets|Fixed: [status-miscounts](bugs/status-miscounts.md)|
 |Audit|An epoch precedes its durable records; a paused holder's receipts ship late; failed refreshes stay in the state|Not examined; none can give a false proof, by the leads' own accounts|
@@ -43,7 +43,8 @@ Model testers of 9494dd22 listed these leads, and had no time for them. A model 
 ||A JWT under a new key gets 403|Fixed: [empty-key-set-keeps-withdrawn-key](bugs/empty-key-set-keeps-withdrawn-key.md)|
 ||A put reveals custom metadata|Fixed: [put-reveals-custom-metadata](bugs/put-reveals-custom-metadata.md)|
 ||Canceled requests count as failures|Fixed: [canceled-requests-make-status-fail](bugs/canceled-requests-make-status-fail.md)|
-||A suspension is "Degraded", not "At risk"; a revoked client exits with 4|Not examined|
+||A suspension is "Degraded", not "At risk"|Not examined|
+||A revoked client exits with 4, not 6|Seen again, and not fixed. It is refused, but told that the cluster is unavailable|
 |Imports|`import --overwrite` over a lost put ends with 5|Fixed: [import-over-lost-put-stays-indeterminate](bugs/import-over-lost-put-stays-indeterminate.md)|
 ||A cut-over keeps versions that Vault has removed|Fixed: [cut-over-keeps-versions-destroyed-in-vault](bugs/cut-over-keeps-versions-destroyed-in-vault.md)|
 ||A mistyped `--select` with `--shard` succeeds|Fixed: [sharded-restore-ignores-unmatched-select](bugs/sharded-restore-ignores-unmatched-select.md). Open: [unchecked-backup-arguments](bugs/unchecked-backup-arguments.md)|
@@ -58,4 +59,5 @@ Model testers of 9494dd22 listed these leads, and had no time for them. A model 
 ||An expired bundle discards a renewal|Fixed: [expired-bundle-discards-renewal](bugs/expired-bundle-discards-renewal.md)|
 ||A rotation of the authority misses `cluster/client.pem`|The step that creates the file now says so|
 ||`go build` gives no static binary|The guide is corrected|
-||A host that misses the upgrade's stop looks unreachable; a removed `repair_delay` stays on the nodes|Not examined|
+||A host that misses the upgrade's stop looks unreachable|Not examined; availability only|
+||A removed `repair_delay` stays on the nodes|Still so: `init` cannot tell it from an operator's edit, which it keeps|

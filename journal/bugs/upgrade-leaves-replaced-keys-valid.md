@@ -6,4 +6,4 @@
 
 **Fix.** Step 13 revokes them, and step 11 of this release asks those who have already upgraded to do so. A command cannot do it: the operator deletes the old certificates from the directory, and other programs may still use the client's key.
 
-**Test.** None of the text. `certificate revoke` has its own tests.
+**Test.** None in CI. On a local cluster, the client's old key still read a secret after step 10. After step 13 it was refused, and the new key read and wrote. The step was not run for a gateway or monitor.
