@@ -26,15 +26,26 @@ A collector pruned only whole segments, and only after it had saved its state, w
 
 ## What each step gained
 
-Real processes: 50 nodes, 200 puts a second to new paths for 110 s, which is 59 MB of log and 7 MB of state, on a small tmpfs. One run each, at load averages around 300.
+[Real processes](_scripts/finds/slow-collector-fills-its-disk/scenario.py): 50 nodes, 200 puts a second to new paths for 110 s, which is 59 MB of log and 7 MB of state, on a small tmpfs, at load averages around 300. From the fourth row on, the collector is also killed twice. The sizes marked * are without 16 MiB that a mistake took: the ballast of the first start had moved with the data directory, and was never resized.
 
-|Build|Disk|Result|
+|Build|Disk, MiB|Result|
 |-|-|-|
-|Discard of unread frames alone|48 MiB|Stalled. 29 MB of consumed blocks stayed, and completions out of the order of time took the state to 17 MB|
-|With the release, without completions|48 MiB|Proved; 10 s behind at the end of the load|
-|The same, and two kills of the collector|32 MiB|Stalled. A flush waited with 4 MB available, above the threshold for renewing the snapshot, which kept 15 MB|
+|32ddcf31, with the kills|48|Stalled, with 37 MB of logs and no space, until the test ended|
+|Discard of unread frames alone|32*|Stalled. 29 MB of consumed blocks stayed, and completions out of the order of time took the state to 17 MB|
+|With the release, without completions|32*|Proved; 10 s behind at the end of the load|
+|The same|16*|Stalled. A flush waited with 4 MB available, above the threshold for renewing the snapshot, which kept 15 MB|
+|Renewal after each failed write|16*|Stalled, as it must: the state and one compaction exceed the disk|
+|With the ballast resized|26|Stalled with 6 MB available; see below|
+|Final|26, 26, 20|Proved in all three, 11 to 21 s after the first sample that followed the load|
 
-**Wrong guess:** that the discard, which a review had proposed, was the fix. Pacing already bounds the unread frames, so they are the smallest part of a full disk.
+**A bug of the discard.** The [cutoff for late logs](bugs/late-log-fills-collector-permanently.md) refused a sender's later frames, so the sender never learned that its earlier ones were discarded, and the proof waited for those. A request beyond the end of a copy is now answered before any deferral: `collector.TestDeferredSenderLearnsOfADiscard`.
+
+**Wrong guesses.**
+
+- That the discard, which a review had proposed, was the fix. Pacing already bounds the unread frames, so they are the smallest part of a full disk.
+- That the stall on 16 MiB came from nodes that took scarce space ahead of the gateway. Commit 52ca1029 let no log lead a waiting one by more than 2 s. It proved on 26, 26 and 20 MiB, but so did the same build without it, as quickly, so it was removed.
+
+**Limit.** A disk that cannot hold the reserve and twice the state stops the proof until it is enlarged. The senders keep their logs meanwhile.
 
 ## At full size
 

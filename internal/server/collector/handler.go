@@ -141,16 +141,8 @@ func (s *server) storeFrames(
 			return 0, err
 		}
 	}
-	isInWindow := len(admitted) == len(frames)
-	if isPaced && s.storage.space.isShort(s.storage.directory) {
-		admitted, err = s.storage.skews.selectFrames(getSenderName(sender), admitted, offset)
-	}
-	if err == nil {
-		size, err = s.storage.appendFrames(sender, segment, offset, admitted)
-	}
-	if err == nil && size >= senderSize {
-		s.storage.skews.finishUpload(getSenderName(sender))
-	} else if isInWindow && (err == nil || errors.Is(err, errReserve) || errors.Is(err, errAhead)) {
+	size, err = s.storage.appendFrames(sender, segment, offset, admitted)
+	if len(admitted) == len(frames) && (errors.Is(err, errReserve) || err == nil && size < senderSize) {
 		_, unfinishedFrom = msglog.FindFrameAfter(frames, offset, time.Time{})
 	}
 	if err == nil && sizeErr == nil {

@@ -56,7 +56,6 @@ type storage struct {
 	pacer       *backlogPacer
 	cache       *copyCache
 	uploads     uploadTable
-	skews       skewGuard
 	lateLogs    lateLogGuard
 	// logBytes is the size of all copies after the last round.
 	logBytes atomic.Int64
