@@ -33,6 +33,8 @@ const (
 type Continuous struct {
 	// IsUploading, if set, reports the files that a round must not prune yet.
 	IsUploading func(file string) bool
+	// AfterLastRead, if set, is called when a round without a backlog has read the logs, before it evaluates them.
+	AfterLastRead func()
 	// AfterSave, if set, receives for each segment file the number of its bytes that the durable state has consumed.
 	AfterSave func(readSizes map[string]int64)
 	// BeforePrune, if set, receives the files that a round is about to delete.

@@ -215,6 +215,9 @@ func (c *Continuous) evaluateNewBlocks(ctx context.Context, a *auditor) error {
 		if err := errors.Join(a.collectFacts(ctx, files), files.closeFiles()); err != nil {
 			return err
 		}
+		if c.AfterLastRead != nil && !a.round.hasBacklog {
+			c.AfterLastRead()
+		}
 		return a.evaluateAllFacts(ctx, files)
 	})
 	if err == nil {

@@ -8,4 +8,4 @@
 
 **Rejected.** Confirming only after the sync: 4 full disks would then leave a group without an epoch, and each epoch would wait for one more sync.
 
-**Test.** `audit.TestEpochThatTwoFullDisksHaveNotLoggedIsProved`.
+**Test.** `audit.TestEpochThatTwoFullDisksHaveNotLoggedIsProved`. The tester's script passes.

@@ -10,6 +10,8 @@
 
 **Fix.** A time over one margin ahead of the auditor's clock is no evidence, so the proof waits for that node. The hash chain covers the period once the clock is right again. A collector accuses a running sender only when its log has passed the round that first missed the send, which needs no clock of the receiver.
 
+**On real processes,** with [15 nodes 90 s slow and 15 two days fast](../_scripts/finds/wrong-clocks-mislead-audit/scenario.py) through four site outages, 32ddcf31 reported 562 false violations, and the fix proved the run. One run each.
+
 **Rejected.** *Clamp a future time to the present:* it overstates a log whose backlog is being shipped. *Refuse the uploads of a wrong clock:* the same frames arrive after its correction.
 
 **Cost.** A forged receipt is reported one margin later, and the proof waits at it meanwhile. A node whose clock is over a minute ahead stops the proof, as one whose clock is behind already delayed it.

@@ -7,15 +7,11 @@ import (
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/audit"
-	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/cluster/logship"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
-
-// roundInterval is the pause after a round that failed or left no backlog.
-const roundInterval = 5 * time.Second
 
 // runAudits runs rounds until ctx ends. A failed round stops no reception.
 func (s *server) runAudits(
@@ -26,21 +22,16 @@ func (s *server) runAudits(
 	reclamation.Go(func() { s.runReclamation(ctx, state) })
 	var loggedFailure string
 	startedAt := time.Now()
-	for pause := roundInterval; timing.SleepFor(ctx, pause) == nil; {
+	schedule := newRoundSchedule(s.storage)
+	state.AfterLastRead = schedule.admitNextWindow
+	for schedule.waitForRound(ctx) == nil {
 		s.auditedMap.Store(clusterMap.Get())
 		s.reads.removeOldestFiles()
 		report, err := s.runRound(ctx, state)
 		if ctx.Err() != nil {
 			return
 		}
-		switch {
-		case err == nil && report.HasBacklog:
-			pause = 0
-		case s.storage.advanceWindow():
-			pause = pacedRoundInterval
-		default:
-			pause = roundInterval
-		}
+		schedule.finishRound(err == nil && report.HasBacklog)
 		status := describeRound(*s.status.Load(), report, err)
 		// The collectors of a new cluster need a few rounds to exchange their first reports.
 		if err == nil && time.Since(startedAt) < audit.DefaultTimeMargin && status.AuditedUntil.IsZero() &&

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/internal/audit"
 	"github.com/wayward-custody/sharevault/internal/cluster/logship"
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
@@ -217,12 +218,21 @@ func TestDeferredSenderLearnsOfADiscard(t *testing.T) {
 	require.Contains(t, reply, `"size":0`)
 }
 
-func TestLastRoundOfAClientNeedsNoAudit(t *testing.T) {
-	c, directory := newAuditingCollector(t), t.TempDir()
-	c.fixture.waitUntil("no local segment remains", func() bool {
-		require.NoError(t, c.fixture.flushDirectory(testClient, directory))
-		return len(c.fixture.listSegments(directory)) == 0
-	})
+func TestSenderThatExitsNeedsNoAudit(t *testing.T) {
+	c := newAuditingCollector(t)
+	f := c.fixture
+	directory := f.createBacklog(testClient, 1)
+	log := f.openLogWith(testClient, directory, msglog.Options{})
+	c.waitForDiscardableCopies(f.listSegments(directory)[:1])
+	require.NoError(t, log.Close())
+	// The last round of the log has a timeout, and this one has none.
+	require.NoError(t, logship.ShipLogs(t.Context(), logship.Options{
+		Network: logship.Network{
+			Addresses: []string{c.address}, Credentials: f.issueCredentials(testClient), Revocations: f.revocations,
+		},
+		Directory: directory, Map: placement.NewLiveMap(f.clusterMap),
+	}))
+	require.Empty(t, f.listSegments(directory))
 	require.Zero(t, c.discardAllFrames())
 }
 

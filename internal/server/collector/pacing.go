@@ -13,7 +13,7 @@ import (
 const (
 	// pacingWindow is the span of log time that a paced backlog admits for each audit round.
 	pacingWindow = 15 * time.Second
-	// pacedRoundInterval is the pause between those rounds, in which each sender retries.
+	// pacedRoundInterval is the least time from the admission of a window to its round. Each sender retries in it.
 	pacedRoundInterval = 1200 * time.Millisecond
 )
 
@@ -46,6 +46,13 @@ func (p *backlogPacer) recordUpload(senderName string, unfinishedFrom time.Time)
 		p.unfinishedUploads = map[string]time.Time{}
 	}
 	p.unfinishedUploads[senderName] = unfinishedFrom
+}
+
+// hasUnfinishedUpload reports whether a sender has admitted frames that have not arrived.
+func (p *backlogPacer) hasUnfinishedUpload() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.unfinishedUploads) > 0
 }
 
 // hasBacklog reports whether a paced backlog has not ended.

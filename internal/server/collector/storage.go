@@ -59,7 +59,7 @@ type storage struct {
 	lateLogs    lateLogGuard
 	// logBytes is the size of all copies after the last round.
 	logBytes atomic.Int64
-	// receivedBytes is the size of the frames stored since the audit last ended a round without a backlog.
+	// receivedBytes is the size of the frames stored since a round last read all that had arrived.
 	receivedBytes atomic.Int64
 
 	mutex   sync.Mutex
@@ -103,7 +103,7 @@ func (s *storage) selectFrames(sender identity.Peer, data []byte, offset int64) 
 	return s.pacer.selectFrames(data, offset, isAuditBehind)
 }
 
-// advanceWindow admits more frames after a round that left no backlog, and reports whether any were waiting.
+// advanceWindow admits more frames after a round has read all earlier ones, and reports whether any were waiting.
 func (s *storage) advanceWindow() bool {
 	s.receivedBytes.Store(0)
 	return s.pacer.advanceWindow()
