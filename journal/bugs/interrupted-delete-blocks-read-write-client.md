@@ -12,6 +12,8 @@
 
 **Second fix.** If the completing ballot was interrupted too, it could replace every copy of the origin. A node now verifies the origin and stores it beside the accepted proposal (record format 4), and returns it in a promise and to a reader's write-back. That costs one signature check for each accept with an origin. Catch-up does not copy it.
 
-**Open.** If the origin's signer has expired or is revoked, the path needs a worker or a client with both rights. Accepting that origin would give a revoked key the power to delete through any writer. Omitting the deletion is unsafe if a read has returned it.
+**Third fix.** If the origin's signer had expired or was revoked, the path needed a worker or a client with both rights. Accepting that origin would give a revoked key the power to delete through any writer, and omitting the deletion is unsafe if a read has returned it. But the voters that hold the deletion accept the writer's proposal. A node that would deny it now asks the other voters, and accepts it if two members of one group have. Any later ballot would adopt such a proposal, so the writer gains no right, and no rule of the register changes.
 
-**Tests.** `integration.TestWriterCompletesAnInterruptedDeleteWithoutAWorker`, `TestWriterCompletesATwiceInterruptedDeleteWithoutAWorker`, `TestReaderWritesATwiceInterruptedDeleteBack` and `TestOriginPermitsOnlyItsOwnUnresolvedValue`. `TestDeleteOfARevokedSignerBlocksAWriterWithoutAWorker` is expected to fail.
+Asking for witnesses of the origin was rejected by reading: the writer's own attempts replace it on its holders. A denied accept of a client that may propose now costs up to 78 calls and 0.3 s, within that client's task limit.
+
+**Tests.** `integration.TestWriterCompletesAnInterruptedDeleteWithoutAWorker`, `TestWriterCompletesATwiceInterruptedDeleteWithoutAWorker`, `TestReaderWritesATwiceInterruptedDeleteBack` and `TestOriginPermitsOnlyItsOwnUnresolvedValue`. For the third fix, `TestWriterCompletesTheDeleteOfARevokedSignerWithoutAWorker` and `TestOneHolderOfADeletionPermitsNoWriterToRepeatIt`.

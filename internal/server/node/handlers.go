@@ -72,7 +72,7 @@ func (n *node) handleRequest(request *transport.Request) {
 			serveInOrder(n, n.canAnswerVote, request, message, (*node).answerPrepare)
 		})
 	case protocol.TypeAccept:
-		decodeRequest(n, request, func(message *register.AcceptRequest) { n.serveAccept(request, message) })
+		n.handleAccept(request)
 	case protocol.TypeCheckItem:
 		decodeRequest(n, request, func(message *register.ItemCheckRequest) {
 			n.parked.serveOrPark(n.canAnswerVote, func() { codec.UseEncoding(n.replica.HandleItemCheck(message), request.Reply) })

@@ -15,7 +15,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"github.com/wayward-custody/sharevault/internal/security/signing"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 func (s *targetSecret) signOrigin(proposal register.Proposal, grants string) *register.Origin {
@@ -124,7 +123,7 @@ func (c *cluster) revokeCredentials(revoked *identity.Credentials) {
 	})
 }
 
-func TestDeleteOfARevokedSignerBlocksAWriterWithoutAWorker(t *testing.T) {
+func TestWriterCompletesTheDeleteOfARevokedSignerWithoutAWorker(t *testing.T) {
 	runCluster(t, clusterOptions{lacksWorker: true}, func(t *testing.T, c *cluster) {
 		s := c.createTargetSecret("app", hasLiarsAtShares)
 		deleter := c.issueCredentials(c.createRestrictedPeer("delete:app"))
@@ -132,8 +131,25 @@ func TestDeleteOfARevokedSignerBlocksAWriterWithoutAWorker(t *testing.T) {
 		request.Certificate = request.Proposal.Sign(signing.NewAuthenticator(deleter), s.path)
 		s.acceptInTwoGroups(s.clientPool, request)
 		c.revokeCredentials(deleter)
-		_, err := c.openRestrictedClient("read+write:app").PutIf(t.Context(), s.path, []byte("value"), client.Condition{Version: 1})
-		isBlocked := errors.Is(err, client.ErrIndeterminate) || errors.Is(err, client.ErrUnavailable)
-		knownbugtest.ExpectSymptom(t, "interrupted-delete-blocks-read-write-client", isBlocked, "PutIf returned %v", err)
+		writer := c.openRestrictedClient("read+write:app")
+		_, err := writer.PutIf(t.Context(), s.path, []byte("value"), client.Condition{Version: 1})
+		require.ErrorAs(t, err, new(*client.ConflictError))
+		s.verifySecrets(writer, secretSet{s.path: nil})
+	})
+}
+
+func TestOneHolderOfADeletionPermitsNoWriterToRepeatIt(t *testing.T) {
+	runCluster(t, clusterOptions{lacksWorker: true}, func(t *testing.T, c *cluster) {
+		s := c.createTargetSecret("app", hasLiarsAtShares)
+		writer, request := c.openPeerPool(c.createRestrictedPeer("write:app")), &register.AcceptRequest{Path: s.path, Proposal: s.forgeDeletion()}
+		var vote register.Vote
+		for stripe := range placement.StripeCount {
+			c.callForReply(s.clientPool, s.layout.GetNode(stripe, 0), request, &vote)
+		}
+		c.verifyFailure(writer, s.layout.GetNode(0, 1), request, denialMessage)
+
+		c.callForReply(s.clientPool, s.layout.GetNode(1, 1), request, &vote)
+		c.callForReply(writer, s.layout.GetNode(0, 1), request, &vote)
+		require.True(t, vote.IsGranted)
 	})
 }
