@@ -19,6 +19,8 @@ When both regions are suspended, a key range can lack any current donor. A retur
 
 My first version let two unmerged groups inform a ballot beside [abstainers](../abstention.md), because a vote named only the stripes that its pair omits. I saw it by reading; `register.TestUnmergedGroupsAloneInformNoBallot` has the case.
 
+**Third fix.** A model tester cut off three regions in a row. The state had one set of unmerged sites, so a key range with one group in each of the first two refused everything, although it had never had a pair: 40% of the keys refused, where 12% must. The state now keeps the sites of each earlier suspension apart, and a group counts as suspended only in the key ranges that had two groups there. Whether two groups are a pair depends only on the present groups, not on the source of a move: the end of a move keeps the range version, so nodes could otherwise vote in two kinds of quorum at once. `suspension.TestGroupsOfDifferentUnmergedSuspensionsAreAPair` has the case.
+
 **No fix exists** for the key ranges whose pair is in the second region, or for two gateways that each lack another region. [The argument](../../model/README.md#two-outages-in-a-row) is with the models, and both are among the limits. Letting the first gateway keep its suspension would refuse the second's requests all the time, instead of a third of its puts. Relaying that gateway's reads and items through nodes would avoid the choice, but nodes must not see them.
 
 **Tests.** `integration.TestRegionFailsOverSoonAfterTheReturnOfAnother`, `TestRegionThatFailsBeforeASuspensionHasClosedGetsItsFailover`, `failover.TestOnlyAFlappingRegionStaysSuspendedForLong`, `sim.TestOutageBeforeTheMergeOfAnother` and `model/suspension_overlap.pml`.

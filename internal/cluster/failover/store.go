@@ -13,7 +13,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 )
 
-// formatVersion is that of the stored register. Version 2 adds [suspension.State.UnmergedSites], and decodes version 1.
+// formatVersion is that of the stored register. Version 2 adds [suspension.State.Unmerged], and decodes version 1.
 const formatVersion = 2
 
 // Store is the replica of one life of a node. It is safe for concurrent use.

@@ -142,7 +142,7 @@ func (w *Worker) learnRegister(reported suspension.Register) {
 	if state := &w.known.State; *state != previous.State {
 		w.Logger.Info("suspension state changed", "term", state.Term>>termRandomBitCount, "phase", state.Phase,
 			"is_armed", state.IsArmed(), "sites", w.Map.Get().ListSiteNames(state.Sites),
-			"unmerged_sites", w.Map.Get().ListSiteNames(state.UnmergedSites))
+			"unmerged_sites", w.Map.Get().ListSiteNames(state.Unmerged.GetSites()))
 	}
 }
 

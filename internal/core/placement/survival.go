@@ -133,13 +133,14 @@ type Pair struct {
 
 // ActiveSuspension is an estimate of a process, and no part of the cluster map. Votes count only if they confirm it.
 type ActiveSuspension struct {
-	term             Term
-	groups, unmerged GroupSet
+	term     Term
+	groups   GroupSet
+	unmerged []GroupSet
 }
 
 // WithSuspension returns a copy of m whose layouts have the pairs that the suspension of groups in term leaves.
-// The unmerged groups may lack the writes of earlier pairs.
-func (m *Map) WithSuspension(term Term, groups, unmerged GroupSet) *Map {
+// Each of unmerged holds the groups of an earlier suspension, which may lack the writes of its pairs.
+func (m *Map) WithSuspension(term Term, groups GroupSet, unmerged ...GroupSet) *Map {
 	derived := *m
 	derived.Suspension = &ActiveSuspension{term: term, groups: groups, unmerged: unmerged}
 	return &derived
@@ -150,19 +151,21 @@ func (m *Map) GetPair(index RangeIndex) Pair {
 	if m.Suspension == nil || m.IsMovingInto(index, m.Suspension.groups.Contains) {
 		return Pair{}
 	}
-	stripes := SelectOmittedStripes(
-		m.Suspension.groups.SelectStripes(m.Ranges[index]), m.Suspension.unmerged.SelectStripes(m.Ranges[index]))
+	stripes := m.Suspension.groups.SelectStripes(m.Ranges[index])
+	for earlier := range m.Suspension.unmerged {
+		stripes = SelectOmittedStripes(stripes, m.Suspension.unmerged[earlier].SelectStripes(m.Ranges[index]))
+	}
 	if stripes.Count() == SuspendedStripeCount {
 		return Pair{Term: m.Suspension.term, Suspended: stripes}
 	}
 	return Pair{}
 }
 
-// SelectOmittedStripes returns the stripes that the quorums of a key range omit if they are two.
+// SelectOmittedStripes returns suspended, or 0 if the others are no pair because an earlier one has omitted them.
 //
-// Invariant: a pair includes a group that has the writes of all earlier pairs, and so intersects each of them.
+// Invariant: a pair intersects each earlier pair that its groups have not merged.
 func SelectOmittedStripes(suspended, unmerged StripeSet) StripeSet {
-	if unmerged.Count() >= StripeCount-SuspendedStripeCount {
+	if (unmerged &^ suspended).Count() >= StripeCount-SuspendedStripeCount {
 		return 0
 	}
 	return suspended

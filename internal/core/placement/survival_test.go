@@ -54,7 +54,7 @@ func TestPairIsTheOnlyQuorumOfItsKeys(t *testing.T) {
 	clusterMap := newSurvivalMap(t, "aabbcc")
 	clusterMap.Ranges[0] = [StripeCount]GroupID{0, 2, 1, 4}
 	clusterMap.Ranges[1] = [StripeCount]GroupID{0, 2, 3, 4}
-	suspended := clusterMap.WithSuspension(7, GroupSet{0b11}, GroupSet{})
+	suspended := clusterMap.WithSuspension(7, GroupSet{0b11})
 	require.Zero(t, suspended.GetPair(1))
 	require.Zero(t, clusterMap.GetPair(0))
 

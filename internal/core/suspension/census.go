@@ -109,10 +109,16 @@ func (c *Census) PermitsRead(index placement.RangeIndex) bool {
 		return true
 	}
 	move, isMoving := c.clusterMap.FindMove(index)
-	return isMoving && c.terms.PermitsSubstitutedRead(primaries, voters, Substitution{
+	if !isMoving {
+		return false
+	}
+	substitution := Substitution{
 		Stripe: int(move.Stripe), Sources: c.SelectSubstitutes(index, move.From),
 		Targets: c.SelectSubstitutes(index, primaries[move.Stripe]),
-	})
+	}
+	present, _ := substitution.GetVoters(voters)
+	c.setRangeReports(index, primaries, present)
+	return c.terms.PermitsSubstitutedRead(primaries, voters, substitution)
 }
 
 // FindHolders returns those of primaries, an element of [placement.Map.ListVotingGroups], that have each write that
@@ -143,6 +149,13 @@ func (c *Census) findHolders(
 	index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet,
 	substituted placement.StripeSet,
 ) Holders {
+	c.setRangeReports(index, primaries, voters)
+	return c.terms.findHolders(primaries, voters, substituted)
+}
+
+func (c *Census) setRangeReports(
+	index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet,
+) {
 	// Only two groups alone depend on the pair of the key range. No confirmation does, so these reports can remain.
 	if c.IsArmed() && selectAnswered(voters).Count() == placement.AcceptGroupCount {
 		for stripe, group := range primaries {
@@ -155,5 +168,4 @@ func (c *Census) findHolders(
 			}
 		}
 	}
-	return c.terms.findHolders(primaries, voters, substituted)
 }

@@ -26,7 +26,7 @@ func (s *State) IsRequired(clusterMap *placement.Map, observed *Observation) boo
 // PlanTerm returns the first state of a term that should follow s, without its terms, if one should.
 // Any result is safe if s is the highest state of a quorum that has promised that term.
 func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (first State, isNeeded bool) {
-	first = State{Sites: s.Sites, UnmergedSites: s.UnmergedSites, TopologyTerm: s.TopologyTerm, Topology: s.Topology}
+	first = State{Sites: s.Sites, Unmerged: s.Unmerged, TopologyTerm: s.TopologyTerm, Topology: s.Topology}
 	if next := PlanTopology(clusterMap); s.Sites == 0 && next != s.GetFinalTopology() && observed.AreAllGroupsUp {
 		first.Phase, first.NextTopology = PhaseAnnouncing, next
 		return first, true
@@ -61,7 +61,7 @@ func (s *State) PlanTerm(clusterMap *placement.Map, observed *Observation) (firs
 
 func (s *State) planOpening(sites placement.SiteSet) State {
 	return State{
-		Phase: PhaseOpening, Sites: sites, UnmergedSites: s.GetSuspendedSites() &^ sites,
+		Phase: PhaseOpening, Sites: sites, Unmerged: s.Unmerged.addSuspension(s.Sites, sites),
 		TopologyTerm: s.TopologyTerm, Topology: s.Topology,
 	}
 }

@@ -13,7 +13,7 @@ type Report struct {
 	Phase              Phase
 	// Region is that of the sender in the topology, or 0 if that lacks its group.
 	Region uint8
-	// IsSuspended is true if the sender's group is.
+	// IsSuspended is true if the sender's group is, in the key range of the request if there is one.
 	IsSuspended bool
 	// SuspendedStripes is the result of [State.GetOmittedStripes] for the key range of the request, if there is one.
 	SuspendedStripes placement.StripeSet
@@ -54,7 +54,8 @@ func (s *State) CreateRangeReport(
 	report := s.CreateReport(clusterMap, group)
 	if s.Sites != 0 {
 		report.SuspendedStripes = s.GetOmittedStripes(clusterMap, clusterMap.Ranges[index])
-		report.UnmergedStripes = s.GetSuspendedStripes(clusterMap, clusterMap.Ranges[index]) &^ report.SuspendedStripes
+		report.IsSuspended = s.IsSuspendedIn(clusterMap, index, group)
+		report.UnmergedStripes = s.GetSuspendedStripes(clusterMap, index, clusterMap.Ranges[index]) &^ report.SuspendedStripes
 		isSuspended := func(group placement.GroupID) bool { return s.Topology.HasGroupIn(clusterMap, group, s.Sites) }
 		if s.Phase == PhaseActive && clusterMap.IsMovingInto(index, isSuspended) {
 			report.Phase = PhaseOpening // The pair of this range gets no vote.

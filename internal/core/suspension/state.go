@@ -59,10 +59,9 @@ type State struct {
 	Phase Phase
 	// Sites holds the sites whose groups in Topology are suspended.
 	Sites placement.SiteSet
-	// UnmergedSites holds the other sites of earlier suspensions, whose merge the outage of Sites has prevented. Their
-	// groups vote, but may lack the writes of earlier pairs, so two of them are no pair. It is 0 if Sites is.
-	UnmergedSites placement.SiteSet
-	// AbsentSites, in [PhaseClosing] and [PhaseMerging], holds those of Sites and UnmergedSites that do not merge, and
+	// Unmerged is zero if Sites is.
+	Unmerged UnmergedSets
+	// AbsentSites, in [PhaseClosing] and [PhaseMerging], holds those of Sites and Unmerged that do not merge, and
 	// stay suspended.
 	AbsentSites placement.SiteSet
 	// TopologyTerm is the term that set Topology. Both are zero if no suspension can open.
@@ -77,17 +76,19 @@ func (s *State) Code(c *codec.Codec) {
 	if codec.Uint(c, &s.Term); s.Term == 0 {
 		return
 	}
-	// A state without UnmergedSites has the encoding of format 1, and any other adds phaseCount to its phase.
+	// A state without unmerged sites has the encoding of format 1, and any other adds phaseCount to its phase.
 	tag := s.Phase
-	if s.UnmergedSites != 0 {
+	if s.Unmerged.GetSites() != 0 {
 		tag += phaseCount
 	}
 	if codec.Index(c, &tag, 2*phaseCount); s.Phase != tag%phaseCount {
 		s.Phase = tag % phaseCount // Only a decoding writes to s.
 	}
 	if tag >= phaseCount {
-		codec.Uint(c, &s.UnmergedSites)
-		c.Require(s.UnmergedSites != 0)
+		for index := range s.Unmerged {
+			codec.Uint(c, &s.Unmerged[index])
+		}
+		c.Require(s.Unmerged.GetSites() != 0)
 	}
 	codec.Uint(c, &s.Sites)
 	codec.Uint(c, &s.AbsentSites)
@@ -102,7 +103,7 @@ func (s *State) IsAbove(other *State) bool {
 	// Two workers choose equal terms with negligible probability. Their nodes still converge.
 	return cmp.Or(cmp.Compare(s.Term, other.Term), cmp.Compare(s.Phase, other.Phase),
 		cmp.Compare(s.Sites, other.Sites), cmp.Compare(s.AbsentSites, other.AbsentSites),
-		cmp.Compare(s.UnmergedSites, other.UnmergedSites)) > 0
+		slices.Compare(s.Unmerged[:], other.Unmerged[:])) > 0
 }
 
 // IsSameAs reports whether other, which may be nil, equals s.
@@ -125,7 +126,7 @@ func (s *State) GetSuccessor() (next State, hasSuccessor bool) {
 		next = State{Phase: PhaseArming, Topology: s.NextTopology}
 		next.SetTerm(s.Term)
 	default:
-		next.Phase, next.Sites, next.UnmergedSites, next.AbsentSites = PhaseClosed, s.AbsentSites, 0, 0
+		next.Phase, next.Sites, next.Unmerged, next.AbsentSites = PhaseClosed, s.AbsentSites, UnmergedSets{}, 0
 	}
 	return next, true
 }
@@ -141,26 +142,51 @@ func (s *State) GetFinalTopology() Topology {
 // GetSuspendedSites returns the sites that may lack acknowledged writes of a pair.
 //
 // Invariant: every other group of a key range has each write of its pairs. A site leaves this set only by a merge.
-func (s *State) GetSuspendedSites() placement.SiteSet { return s.Sites | s.UnmergedSites }
+func (s *State) GetSuspendedSites() placement.SiteSet { return s.Sites | s.Unmerged.GetSites() }
 
 // IsSuspended reports whether group is in [State.GetSuspendedSites].
 func (s *State) IsSuspended(clusterMap *placement.Map, group placement.GroupID) bool {
 	return s.Topology.HasGroupIn(clusterMap, group, s.GetSuspendedSites())
 }
 
-// GetSuspendedStripes returns the stripes whose element of primaries is suspended.
-func (s *State) GetSuspendedStripes(
-	clusterMap *placement.Map, primaries [placement.StripeCount]placement.GroupID,
-) placement.StripeSet {
-	return s.Topology.selectStripes(clusterMap, primaries, s.GetSuspendedSites())
+// IsSuspendedIn is [State.IsSuspended] for one key range. An earlier suspension counts only if it has left that a pair.
+// If the key range has since moved out of those sites, the heir has the writes of that pair, and so 3 groups do.
+func (s *State) IsSuspendedIn(clusterMap *placement.Map, index placement.RangeIndex, group placement.GroupID) bool {
+	for _, sites := range s.Unmerged {
+		if !s.Topology.HasGroupIn(clusterMap, group, sites) {
+			continue
+		}
+		for _, primaries := range clusterMap.ListVotingGroups(index) {
+			if s.Topology.selectStripes(clusterMap, primaries, sites).Count() >= placement.SuspendedStripeCount {
+				return true
+			}
+		}
+	}
+	return s.Topology.HasGroupIn(clusterMap, group, s.Sites)
 }
 
-// GetOmittedStripes returns the result of [placement.SelectOmittedStripes] for primaries.
+// GetSuspendedStripes returns the stripes whose element of primaries, the present or previous groups of a key range,
+// [State.IsSuspendedIn] it.
+func (s *State) GetSuspendedStripes(
+	clusterMap *placement.Map, index placement.RangeIndex, primaries [placement.StripeCount]placement.GroupID,
+) (stripes placement.StripeSet) {
+	for stripe, group := range primaries {
+		if s.IsSuspendedIn(clusterMap, index, group) {
+			stripes |= 1 << stripe
+		}
+	}
+	return stripes
+}
+
+// GetOmittedStripes returns the stripes that the quorums of primaries omit if they are two.
 func (s *State) GetOmittedStripes(
 	clusterMap *placement.Map, primaries [placement.StripeCount]placement.GroupID,
 ) placement.StripeSet {
-	return placement.SelectOmittedStripes(s.Topology.selectStripes(clusterMap, primaries, s.Sites),
-		s.Topology.selectStripes(clusterMap, primaries, s.UnmergedSites))
+	omitted := s.Topology.selectStripes(clusterMap, primaries, s.Sites)
+	for _, sites := range s.Unmerged {
+		omitted = placement.SelectOmittedStripes(omitted, s.Topology.selectStripes(clusterMap, primaries, sites))
+	}
+	return omitted
 }
 
 // ApplyToMap returns clusterMap with the pairs of s.
@@ -168,8 +194,11 @@ func (s *State) ApplyToMap(clusterMap *placement.Map) *placement.Map {
 	if s.Phase != PhaseActive {
 		return clusterMap
 	}
-	return clusterMap.WithSuspension(s.Term, s.Topology.SelectGroups(clusterMap, s.Sites),
-		s.Topology.SelectGroups(clusterMap, s.UnmergedSites))
+	var unmerged []placement.GroupSet
+	for _, sites := range s.Unmerged {
+		unmerged = append(unmerged, s.Topology.SelectGroups(clusterMap, sites))
+	}
+	return clusterMap.WithSuspension(s.Term, s.Topology.SelectGroups(clusterMap, s.Sites), unmerged...)
 }
 
 // Topology holds the groups that install states, and the regions of their sites. It does not follow the cluster

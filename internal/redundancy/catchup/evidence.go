@@ -140,7 +140,7 @@ func (s *Service) findGap(
 		for _, primaries := range [...][placement.StripeCount]placement.GroupID{clusterMap.Ranges[index], clusterMap.GetPreviousPrimaries(index)} {
 			if slices.Contains(primaries[:], s.Self.Group) {
 				gap.AddGap(findRangeGap(clusterMap, index, primaries,
-					state.GetSuspendedStripes(clusterMap, primaries), evidence))
+					state.GetSuspendedStripes(clusterMap, index, primaries), evidence))
 			}
 		}
 	}

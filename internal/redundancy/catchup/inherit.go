@@ -204,7 +204,7 @@ func (s *Service) isInheritedFromPair(
 	isInTerm := func(status DonorStatus) bool { return status.Suspension.State == *state }
 	for stripe, group := range previous {
 		if !omitted.Contains(stripe) &&
-			(state.IsSuspended(clusterMap, group) || donors[group].countDonors(isInTerm) < placement.MinActiveMemberCount) {
+			(state.IsSuspendedIn(clusterMap, index, group) || donors[group].countDonors(isInTerm) < placement.MinActiveMemberCount) {
 			return false
 		}
 	}
@@ -217,7 +217,7 @@ func findMissingPartner(
 	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, donors placement.VoterSet,
 ) (partner placement.GroupID, isMissing bool) {
 	move, _ := clusterMap.FindMove(index)
-	suspended := state.GetSuspendedStripes(clusterMap, clusterMap.Ranges[index])
+	suspended := state.GetSuspendedStripes(clusterMap, index, clusterMap.Ranges[index])
 	for stripe, group := range clusterMap.Ranges[index] {
 		others := suspended &^ (1<<stripe | 1<<move.Stripe)
 		if stripe != int(move.Stripe) && others.Count() == placement.SuspendedStripeCount &&

@@ -196,7 +196,7 @@ func planRangeMerge(
 	voters := slices.DeleteFunc(primaries[:], func(other placement.GroupID) bool {
 		return other == group || clusterMap.IsRemoved(other) || isMovingTo(clusterMap, index, other)
 	})
-	current := slices.DeleteFunc(slices.Clone(voters), func(other placement.GroupID) bool { return state.IsSuspended(clusterMap, other) })
+	current := slices.DeleteFunc(slices.Clone(voters), func(other placement.GroupID) bool { return state.IsSuspendedIn(clusterMap, index, other) })
 	if len(current) > 0 {
 		return rangeMerge{index: index, donors: current, neededCount: 1}, true
 	}

@@ -49,7 +49,7 @@ func listSuspensionPhases(clusterMap *placement.Map) []suspensionPhase {
 	}
 	// The sites 1 and 4 are a region too.
 	overlapping := createState(4, suspension.PhaseActive, suspendedRegion)
-	overlapping.UnmergedSites = 0b010010
+	overlapping.Unmerged[0] = 0b010010
 	phases = append(phases, suspensionPhase{"active beside an unmerged region", overlapping, overlapping, true})
 	closed := createState(3, suspension.PhaseClosed, 1)
 	return append(phases, suspensionPhase{name: "closed without site 0", highest: closed, inside: closed})
@@ -105,6 +105,7 @@ func (c *rangeCase) collectReports(
 		}
 		report := c.getState(node.Group).CreateReport(c.clusterMap, node.Group)
 		if stripe := slices.Index(primaries[:], node.Group); stripe >= 0 && isVoter(stripe) {
+			report.IsSuspended = c.getState(node.Group).IsSuspendedIn(c.clusterMap, 0, node.Group)
 			if voters[stripe] = placement.AllMembers; primaries == c.clusterMap.Ranges[0] {
 				report = c.getState(node.Group).CreateRangeReport(c.clusterMap, node.Group, 0)
 			}
@@ -161,8 +162,8 @@ func (c *rangeCase) losesWrite(lost placement.SiteSet) bool {
 			lacking = lacking.Add(int(c.clusterMap.Ranges[0][c.clusterMap.Moves[0].Stripe]))
 		}
 		if (sites&lacking).Count() >= placement.WriteGroupCount ||
-			c.hasPairWrites && isLostPair(sites, c.highest.UnmergedSites, lacking) ||
-			c.hasPairWrites && sites&^suspendedRegion != c.highest.UnmergedSites && isLostPair(sites, suspendedRegion, lacking) {
+			c.hasPairWrites && isLostPair(sites, c.highest.Unmerged[0], lacking) ||
+			c.hasPairWrites && sites&^suspendedRegion != c.highest.Unmerged[0] && isLostPair(sites, suspendedRegion, lacking) {
 			return true
 		}
 	}

@@ -56,5 +56,5 @@ func (a *availability) findPair(clusterMap *placement.Map, key placement.KeyID) 
 	if failedSites == 0 || time.Since(a.startedAt) < failoverTarget || !topology.IsTolerable(failedSites) {
 		return placement.Pair{}
 	}
-	return clusterMap.WithSuspension(1, topology.SelectGroups(clusterMap, failedSites), placement.GroupSet{}).GetPair(key.GetRange())
+	return clusterMap.WithSuspension(1, topology.SelectGroups(clusterMap, failedSites)).GetPair(key.GetRange())
 }

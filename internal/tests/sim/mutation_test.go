@@ -61,7 +61,7 @@ var mutations = []struct {
 		{"core/register/messages.go", "r.RangeVersion == layout.RangeVersion && !r.IsJoining", "!r.IsJoining"},
 	}, errStaleQuorum},
 	{"substitute: count the target alone", []replacement{
-		{"core/suspension/substitutes.go", "substitution.Sources.Count() >= placement.AcceptMemberCount &&", ""},
+		{"core/suspension/substitutes.go", "substitution.Sources.Count() >= placement.AcceptMemberCount &&", "true &&"},
 	}, errStaleQuorum},
 	{"map change: ignore the sites of a write", []replacement{{"core/register/move.go", "case location.OtherSites.Contains(site), other", "case other"}}, errSecondStripe},
 	{"lost group: count it as a donor", []replacement{
@@ -132,7 +132,7 @@ var mutations = []struct {
 		{"cluster/failover/worker.go", "status.Merged == mark ||", "mark.Term != 0 ||"},
 	}, errStaleQuorum},
 	{"overlap: forget the unmerged sites", []replacement{
-		{"core/suspension/policy.go", "s.GetSuspendedSites() &^ sites,", "0,"},
+		{"core/suspension/policy.go", "s.Unmerged.addSuspension(s.Sites, sites),", "UnmergedSets{},"},
 	}, errStaleQuorum},
 	{"region: recover from any partner", []replacement{
 		{"redundancy/catchup/evidence.go", "if isRestoredByPartner(", "if state.Sites != 0 || isRestoredByPartner("},

@@ -7,7 +7,7 @@ import (
 
 const (
 	// In the last overlapSeedCount scenarios from firstRegionSeed, and in as many with moves, each outage begins at the
-	// end of the previous one, and hits the other two groups of the first path.
+	// end of the previous one, and hits other groups of the first path.
 	overlapSeedCount     = 10_000
 	firstOverlapSeed     = firstRegionSeed + regionSeedCount - overlapSeedCount
 	firstOverlapMoveSeed = firstRegionMoveSeed + regionSeedCount/2
@@ -35,7 +35,9 @@ func (w *world) scheduleOverlappingOutages() {
 			w.counters[counterRegionFaults]++
 			w.isolateSites(first, second, duration)
 		})
-		groups[0], groups[1], groups[2], groups[3] = groups[2], groups[3], first, second
+		if groups[0], groups[1], groups[2], groups[3] = groups[2], groups[3], first, second; w.seed%2 == 1 {
+			groups[1], groups[2] = groups[2], groups[1] // The next outage shares a site with this one.
+		}
 		startAt += duration + w.drawLogDuration(time.Millisecond, 500*time.Millisecond)
 	}
 }

@@ -178,7 +178,7 @@ func (w *world) countPairCommit(path *pathRecord) {
 	if state.ApplyToMap(w.clusterMap).GetPair(path.key.GetRange()).Term == 0 {
 		return
 	}
-	if state.UnmergedSites != 0 {
+	if state.Unmerged.GetSites() != 0 {
 		w.counters[counterUnmergedCommits]++
 	}
 	if w.counters[counterPairCommits]++; w.lastActiveTerm != state.Term {
