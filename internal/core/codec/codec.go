@@ -203,6 +203,11 @@ func (c *Codec) consumeBytes(length uint64) []byte {
 func List[T any](c *Codec, list *[]T, codeElement func(*T, *Codec)) {
 	length := uint64(len(*list))
 	Uint(c, &length)
+	ListElements(c, list, length, codeElement)
+}
+
+// ListElements is [List] for a caller that has coded length, that of the slice.
+func ListElements[T any](c *Codec, list *[]T, length uint64, codeElement func(*T, *Codec)) {
 	if !c.isDecoding {
 		for index := range *list {
 			codeElement(&(*list)[index], c)

@@ -12,9 +12,11 @@ import (
 // Bounds on [State.Decisions]. They trade the size of a hot key's state against
 // the time for which a retry can learn its outcome; safety holds for any values.
 const (
-	minDecisionCount            = 4
-	maxDecisionCount            = 2048
-	decisionRetention Timestamp = 3_000_000
+	minDecisionCount = 4
+	// Beyond plainDecisionCount, a state keeps only those of the last decisionRetention, and none of a fast clock.
+	plainDecisionCount           = 2048
+	maxDecisionCount             = 8192
+	decisionRetention  Timestamp = 3_000_000
 	// maxClockCorrection bounds the effect of fast clocks of the voters on the retention.
 	maxClockCorrection Timestamp = 60_000_000
 )
@@ -103,6 +105,8 @@ type Command struct {
 	retentionStart Timestamp
 	// firstBatchVersion, unless 0, is the lowest version that the ballot which applies the command can create.
 	firstBatchVersion uint64
+	// ownsDecisions is true if no other state shares the spare capacity of the decisions to which the command applies.
+	ownsDecisions bool
 	// WaitsForLateHomes makes the [Writer] of a put ignore reply time estimates. It is not sent.
 	WaitsForLateHomes bool
 }
@@ -234,6 +238,9 @@ func (s *State) applyOnce(command *Command) Outcome {
 			Tag: getTag(command.WriteID), Birth: max(command.Birth, now),
 			Version: s.getComparedVersion(command), IsConflict: isConflict,
 		}
+		if !command.ownsDecisions {
+			s.Decisions = slices.Clip(s.Decisions)
+		}
 		s.recordDecision(decision, now)
 	}
 	switch {
@@ -260,9 +267,11 @@ func (m *Command) getDecisionTime() Timestamp {
 func (s *State) recordDecision(decision Decision, now Timestamp) {
 	kept := s.Decisions
 	for len(kept) >= maxDecisionCount ||
+		len(kept) >= plainDecisionCount && max(kept[0].Birth, kept[1].Birth) > now+decisionRetention ||
 		len(kept) >= minDecisionCount && max(kept[0].Birth, kept[1].Birth)+decisionRetention < now {
 		s.Fence = max(s.Fence, kept[0].Birth)
 		kept = kept[1:]
 	}
-	s.Decisions = append(slices.Clip(kept), decision)
+	kept = append(kept, decision)
+	s.Decisions = kept
 }

@@ -58,8 +58,10 @@ func (p *Proposer) omitUnverifiedPut(state, base *State) (isOmitted bool) {
 func (p *Proposer) applyCommands(base *State) (State, []Outcome) {
 	state, outcomes := *base, make([]Outcome, len(p.commands))
 	clocks := p.listVoterClocks()
+	// The first new decision copies those of base, and the later ones of the batch extend that copy.
+	state.Decisions = slices.Clip(state.Decisions)
 	for index, command := range p.commands {
-		command.firstBatchVersion = base.Version + 1
+		command.firstBatchVersion, command.ownsDecisions = base.Version+1, true
 		clocks.setCommandTimes(&command)
 		clocks.limitExpiry(&command)
 		command.limitFence(p.progress.abandonedBirth.getWitnessed())

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
-
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
 )
 
@@ -94,17 +92,4 @@ func TestFastClientEvictsNoRecentDecision(t *testing.T) {
 	}
 	require.Len(t, state.Decisions, 11)
 	require.Zero(t, state.Fence)
-}
-
-func TestHotPathForgetsAResultBeforeItsRetentionEnds(t *testing.T) {
-	const interval = 1_000_000 / 1500
-	var state State
-	for number := range uint64(decisionRetention/interval) - 1 {
-		command := makePut(number+1, Timestamp(number+1)*interval)
-		require.Equal(t, StatusApplied, state.Apply(&command).Status)
-	}
-	first := makePut(1, interval)
-	status := state.Apply(&first).Status
-	knownbugtest.ExpectSymptom(t, "hot-path-forgets-results-early", status == StatusFenced,
-		"at 1,500 puts a second, a retry within 3 s has status %d", status)
 }

@@ -189,8 +189,7 @@ func (s *State) Code(c *codec.Codec) {
 		s.History.Code(c)
 	}
 	codec.Uint(c, &s.Fence)
-	codec.List(c, &s.Decisions, (*Decision).Code)
-	c.Require(len(s.Decisions) <= maxDecisionCount)
+	codeDecisions(c, &s.Decisions)
 }
 
 // GetHighestBirth returns the highest of the fence and the births of the decisions.

@@ -18,7 +18,8 @@ import (
 // [register.Record.Origin], format 5 marks of copied proposals, which a decoding now skips, format 6
 // [register.Record.Unconfirmed], format 7 the second layout of [register.Item] and compact items,
 // format 8 [register.History] and [register.CustomMetadata], and format 9 [register.Revision], [register.Rollback],
-// the times of each put and [register.Predecessors]. A record of an earlier format is also one of format 9.
+// the times of each put, [register.Predecessors] and over 2,048 decisions.
+// A record of an earlier format is also one of format 9.
 const FormatVersion = 9
 
 // metadataRecord is the record of [TableMetadata] with the zero ID.

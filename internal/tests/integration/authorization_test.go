@@ -231,7 +231,7 @@ func TestNodesEnforceRightsAndLimits(t *testing.T) {
 		c.verifyFailure(full, holder, &register.PrepareRequest{Path: strings.Repeat("a", client.MaxPathSize+1)}, "invalid path")
 		c.verifyFailure(full, holder, &register.PrepareRequest{Path: path, Ballot: register.Ballot{Time: math.MaxUint64 - 1}}, "timestamp is")
 		c.verifyFailure(full, holder, newCommitNotice(path, register.Ballot{}, register.State{Fence: math.MaxUint64 - 1}), "timestamp is")
-		c.verifyFailure(full, holder, newCommitNotice(path, register.Ballot{}, register.State{Decisions: make([]register.Decision, 4096)}), "malformed")
+		c.verifyFailure(full, holder, newCommitNotice(path, register.Ballot{}, register.State{Decisions: make([]register.Decision, 8193)}), "malformed")
 		if _, err := full.Call(t.Context(), holder, uint8(protocol.TypeStore), transport.PriorityClient, make([]byte, 1<<20)); !errors.Is(err, transport.ErrBodyTooLarge) {
 			t.Errorf("a client's frame of 1 MiB returned %v, expected a refusal by its sender", err)
 		}
