@@ -10,8 +10,8 @@
 
 **Cost.** A chain with increments is decoded once more.
 
-**First attempt.** It compared only revisions. The model tester of the fix showed that one change of the settings after the return hides the rollback again.
+**First attempt.** It compared only revisions. The model tester of the fix showed that one change of the settings after the return hides the rollback again. The second attempt omitted the paths of earlier releases, which have no incarnation, and kept naming a path that the operator had deleted as advised.
 
-**Limit.** Format 3 has no revisions. A lost soft deletion or change of the settings is hidden once as many changes have followed the return.
+**Limit.** Format 3 has no revisions. A lost change of the settings is hidden once as many changes have followed the return, and a lost soft deletion once more have.
 
-**Test.** `migrate.TestIncrementAfterAReturnToSnapshotsHidesNoLaterState`, `TestChangeAfterAReturnToSnapshotsHidesNoLaterState`.
+**Test.** `migrate.TestIncrementAfterAReturnToSnapshotsHidesNoLaterState`, `TestChangeAfterAReturnToSnapshotsHidesNoLaterState`, `TestRollbackWithinAChain`.

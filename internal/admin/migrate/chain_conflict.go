@@ -72,11 +72,18 @@ func (c *Chain) readOlderVersions(segment segmentHistory) (map[pathDigest]savedV
 // isRollbackOf reports whether v, of a later link of one chain, is a state that preceded earlier. A path that has
 // been put since is current, whatever its revision.
 func (v savedVersion) isRollbackOf(earlier savedVersion) bool {
+	switch {
+	case min(v.formatVersion, earlier.formatVersion) == minSegmentFormatVersion, v.putAt.After(earlier.putAt):
+		return false
+	case v.isDeleted && earlier.isDeleted:
+		return false // Neither restores a secret.
+	case v.incarnation != earlier.incarnation:
+		// Only a path of an earlier release has none, so it precedes every wipe.
+		return v.incarnation == 0 && v.version != 0
+	}
 	// None of these falls in one history. Any change after the return raises the revision again.
-	hasLowerCounter := v.incarnation == earlier.incarnation && v.incarnation != 0 &&
-		(v.revision < earlier.revision || v.version < earlier.version || v.destroyedVersion < earlier.destroyedVersion)
-	lacksIncarnation := v.incarnation == 0 && earlier.incarnation != 0 && v.version != 0
-	return (hasLowerCounter || lacksIncarnation) && !v.putAt.After(earlier.putAt)
+	return v.revision < earlier.revision || v.version < earlier.version || v.destroyedVersion < earlier.destroyedVersion ||
+		v.revision == earlier.revision && v.isDeleted != earlier.isDeleted
 }
 
 // findRolledBackPaths returns the set of paths whose newest record in the selected chain is a rollback of an earlier one.

@@ -97,3 +97,21 @@ func TestChangeAfterAReturnToSnapshotsHidesNoLaterState(t *testing.T) {
 	require.ElementsMatch(t, []string{`"overwritten": ` + errRolledBack.Error(), `"destroyed": ` + errRolledBack.Error()},
 		listResults(t, Importer{}, chain.ReadRecords))
 }
+
+func TestRollbackWithinAChain(t *testing.T) {
+	const format = minSegmentFormatVersion + 1
+	for name, testCase := range map[string]struct {
+		later, earlier savedVersion
+		isRollback     bool
+	}{
+		"path of an earlier release": {savedVersion{version: 1}, savedVersion{version: 2, revision: 1}, true},
+		"lost deletion":              {savedVersion{version: 1, revision: 2}, savedVersion{version: 1, revision: 2, isDeleted: true}, true},
+		"undelete":                   {savedVersion{version: 1, revision: 3}, savedVersion{version: 1, revision: 2, isDeleted: true}, false},
+		"mirrored destruction": {
+			savedVersion{version: 1, revision: 2, isDeleted: true}, savedVersion{version: 1, revision: 2, destroyedVersion: 1, isDeleted: true}, false,
+		},
+	} {
+		testCase.later.formatVersion, testCase.earlier.formatVersion = format, format
+		require.Equal(t, testCase.isRollback, testCase.later.isRollbackOf(testCase.earlier), name)
+	}
+}
