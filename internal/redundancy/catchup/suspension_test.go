@@ -214,3 +214,13 @@ func TestRecoveryWaitsBesideTwoGroupsWithFullDisks(t *testing.T) {
 	gap := findRangeGap(clusterMap, 0, clusterMap.Ranges[0], 0, evidence)
 	knownbugtest.ExpectSymptom(t, "restarted-sites-wait-for-a-down-site", !gap.IsZero(), "beside 3 current groups, the gap is %+v", gap)
 }
+
+func TestRestartInAFailoverWaitsWhileAKeyRangeMoves(t *testing.T) {
+	initial, active := newSuspensionFixture(t)
+	moving := initial.CreateSuccessor()
+	moving.StartMove(0, 3, 4)
+	replica := suspension.Replica{Register: suspension.Register{State: *active}, Merged: createMergeMark(moving, active)}
+	isRestored := isRestoredByPartner(moving, active, 0, 2, createGroupEvidence("--rccc", replica))
+	knownbugtest.ExpectSymptom(t, "site-restart-in-failover-during-move-blocks", !isRestored,
+		"beside a current source and target, isRestoredByPartner returned %t", isRestored)
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // moveOtherStripe starts a move in each key range of secrets, of a stripe outside the sites 4 and 5, to a site without one.
@@ -107,5 +108,23 @@ func TestRestartedProcessesAreNoSubstitutes(t *testing.T) {
 		require.ErrorIs(t, err, mapsync.ErrRollbackRisk)
 		c.verifyRebuild(operator.runUntil(rebalance.Change{Lost: lostRegion.Lost, AcceptsDataLoss: true}, nil))
 		c.verifySecrets(c.client, secrets)
+	})
+}
+
+// The blocked key ranges have two groups in the region, and the other has three previous groups outside it.
+func TestKeyRangeThatCannotInheritBlocksTheWritesOfItsBatch(t *testing.T) {
+	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
+		operator := c.newMapOperator()
+		blocked, other := c.createSecretsInSites("blocked", 0, 1, 4, 5), c.createSecretsInSites("other", 0, 1, 2, 4)
+		c.killNodes(listSitesNodes(4, 5)...)
+		operator.publishChange(func(next *placement.Map) {
+			for _, path := range append(blocked.listPaths(), other.listPaths()...) {
+				index := next.HashPath(path).GetRange()
+				next.StartMove(index, slices.Index(next.Ranges[index][:], 0), 3)
+			}
+		})
+		time.Sleep(10 * time.Second) // This is virtual time.
+		err := c.client.Delete(t.Context(), other.listPaths()[0])
+		knownbugtest.ExpectSymptom(t, "uninherited-batch-refuses-writes", err != nil, "Delete returned %v", err)
 	})
 }
