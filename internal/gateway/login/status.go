@@ -17,7 +17,8 @@ import (
 )
 
 // Invariant: a certificate that names a CRL or an OCSP responder logs in only while a current answer of its issuer
-// omits it. The gateway contacts only URLs in certificates whose issuers it has verified and found not revoked.
+// omits it, and no source lists it. The gateway contacts only URLs in certificates whose issuers it has verified and
+// found not revoked.
 
 var (
 	errCertificateRevoked = newDenial("the issuer has revoked a certificate of the chain")
@@ -39,6 +40,8 @@ type statusState struct {
 	answer statusAnswer
 	// fetchedAt is the start of the last successful fetch, and attemptedAt the end of the last one.
 	fetchedAt, attemptedAt time.Time
+	// hasFailed is the result of the last fetch.
+	hasFailed bool
 }
 
 func (s *statusState) isCurrent(now time.Time, maxAge time.Duration) bool {
@@ -55,7 +58,7 @@ func (c *statusCache) checkChain(attempt *attempt, role *Role, chain []*x509.Cer
 	return nil
 }
 
-// checkCertificate takes the first source that has a current answer, or that has listed certificate.
+// checkCertificate consults every source, because a CRL can follow its issuer's OCSP responder by days.
 func (c *statusCache) checkCertificate(attempt *attempt, role *Role, certificate, issuer *x509.Certificate) error {
 	if len(certificate.CRLDistributionPoints)+len(certificate.OCSPServer) == 0 {
 		return nil
@@ -64,28 +67,47 @@ func (c *statusCache) checkCertificate(attempt *attempt, role *Role, certificate
 	if len(sources) == 0 {
 		return errNoStatusSource
 	}
+	sourcesByKey := map[string]statusSource{}
 	for _, source := range sources {
-		switch state := c.getState(attempt, role, source); {
-		case state != nil && state.answer.revokedSerials[certificate.SerialNumber.String()]:
-			return errCertificateRevoked
-		case state.isCurrent(attempt.now, maxKeyAge):
-			return nil
-		}
+		sourcesByKey[fmt.Sprintf("%x %s", sha256.Sum256(role.Authorities), source.getCacheKey())] = source
 	}
-	return errStatusUnavailable
+	judgeStates := func() error {
+		err := errStatusUnavailable
+		for key := range sourcesByKey {
+			switch state := c.states.GetValue(key); {
+			case state != nil && state.answer.revokedSerials[certificate.SerialNumber.String()]:
+				return errCertificateRevoked
+			case state.isCurrent(attempt.now, maxKeyAge):
+				err = nil
+			}
+		}
+		return err
+	}
+	c.refreshDueStates(attempt, role, sourcesByKey, judgeStates() == nil)
+	return judgeStates()
 }
 
-// getState first fetches an answer that is due. It returns nil if no fetch has ended.
-func (c *statusCache) getState(attempt *attempt, role *Role, source statusSource) *statusState {
-	key := fmt.Sprintf("%x %s", sha256.Sum256(role.Authorities), source.getCacheKey())
-	if !c.states.GetValue(key).isCurrent(attempt.now, keyRefreshAge) {
-		ctx, now := context.WithoutCancel(attempt.ctx), attempt.now
+// refreshDueStates fetches concurrently. If hasAnswer is true, it does not wait for a source that has failed within
+// keyRefreshAge, which could delay each login by fetchTimeout.
+func (c *statusCache) refreshDueStates(attempt *attempt, role *Role, sourcesByKey map[string]statusSource, hasAnswer bool) {
+	var awaitedFetches []<-chan singleflight.Result
+	ctx, now := context.WithoutCancel(attempt.ctx), attempt.now
+	for key, source := range sourcesByKey {
+		state := c.states.GetValue(key)
+		if state.isCurrent(now, keyRefreshAge) {
+			continue
+		}
+		fetch := c.fetches.DoChan(key, func() (any, error) { return nil, c.refreshState(ctx, key, role, source, now) })
+		if !hasAnswer || state == nil || !state.hasFailed || time.Since(state.attemptedAt) >= keyRefreshAge {
+			awaitedFetches = append(awaitedFetches, fetch)
+		}
+	}
+	for _, fetch := range awaitedFetches {
 		select {
-		case <-c.fetches.DoChan(key, func() (any, error) { return nil, c.refreshState(ctx, key, role, source, now) }):
+		case <-fetch:
 		case <-attempt.ctx.Done():
 		}
 	}
-	return c.states.GetValue(key)
 }
 
 func (c *statusCache) refreshState(ctx context.Context, key string, role *Role, source statusSource, now time.Time) error {
@@ -102,7 +124,7 @@ func (c *statusCache) refreshState(ctx context.Context, key string, role *Role, 
 	if err == nil && (answer.isExpired(now) || answer.thisUpdate.Before(state.answer.thisUpdate)) {
 		err = fmt.Errorf("the answer of %v has expired or precedes an earlier one", answer.thisUpdate)
 	}
-	if state.attemptedAt = time.Now(); err != nil {
+	if state.attemptedAt, state.hasFailed = time.Now(), err != nil; state.hasFailed {
 		c.logger.Warn("cannot fetch the revocation status of a client certificate", "url", source.url, "error", err)
 	} else {
 		state.answer, state.fetchedAt = answer, startedAt

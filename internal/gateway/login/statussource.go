@@ -41,7 +41,6 @@ type statusSource struct {
 	certificate, issuer *x509.Certificate
 }
 
-// listStatusSources returns the CRLs first, because one answer serves all certificates of the issuer.
 func listStatusSources(certificate, issuer *x509.Certificate) (sources []statusSource) {
 	for index, text := range slices.Concat(certificate.CRLDistributionPoints, certificate.OCSPServer) {
 		if parsed, err := url.Parse(text); err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") {
@@ -122,13 +121,13 @@ func (s statusSource) isInScope(extensionValue []byte) bool {
 }
 
 func (s statusSource) parseResponse(content []byte) (answer statusAnswer, err error) {
-	response, err := ocsp.ParseResponseForCert(content, s.certificate, s.issuer)
+	// Given the issuer, the library refuses an intermediate that embeds its own certificate, and accepts any signer that
+	// the issuer has certified, such as the revoked client. Without it, it checks the signature by the embedded one.
+	response, err := ocsp.ParseResponseForCert(content, s.certificate, nil)
 	if err != nil {
 		return answer, err
 	}
-	// The library accepts any signer that the issuer has certified, such as the revoked client itself.
-	if signer := response.Certificate; signer != nil && !signer.Equal(s.issuer) &&
-		(!slices.Contains(signer.ExtKeyUsage, x509.ExtKeyUsageOCSPSigning) || time.Now().After(signer.NotAfter)) {
+	if response.CheckSignatureFrom(s.issuer) != nil && !s.isDelegatedResponder(response.Certificate) {
 		return answer, errors.New("the signer of the OCSP response is no valid responder of the issuer")
 	}
 	if response.Status == ocsp.Unknown {
@@ -140,4 +139,10 @@ func (s statusSource) parseResponse(content []byte) (answer statusAnswer, err er
 	}
 	answer.revokedSerials = map[string]bool{s.certificate.SerialNumber.String(): response.Status != ocsp.Good}
 	return answer, nil
+}
+
+// isDelegatedResponder returns false for nil.
+func (s statusSource) isDelegatedResponder(signer *x509.Certificate) bool {
+	return signer != nil && slices.Contains(signer.ExtKeyUsage, x509.ExtKeyUsageOCSPSigning) && !time.Now().After(signer.NotAfter) &&
+		s.issuer.CheckSignature(signer.SignatureAlgorithm, signer.RawTBSCertificate, signer.Signature) == nil
 }
