@@ -8,6 +8,6 @@
 
 **Test.** `integration.TestOnlyAClientThatMayUndeleteObtainsSoftDeletedShares`.
 
-**Cost.** A holder that has missed both the accept and the commit of an undelete withholds its share from a read-only certificate, until it finds that commit.
+**Cost.** A holder that has missed both the accept and the commit of an undelete withholds its share from a read-only certificate, until it [fetches that commit](missed-undelete-refuses-read-only-client.md).
 
 **Open.** With `read` and `write`, a client proposes a replaced version as the latest, and reads it [without `history`](../../docs/reference/threat-model.md#a-modified-client). `integration.TestWriterWithoutHistoryObtainsAReplacedVersion` shows it. Refusing that one proposal would not suffice: a holder that lags cannot tell it from an honest one, and the client can refresh the version under a new write ID first. It needs voters that verify each state against its predecessor, which was not attempted.

@@ -128,3 +128,11 @@ func (a *Agent) runCommitExchanges(ctx context.Context, exchanges []*commitExcha
 		}
 	}
 }
+
+func (s *Scheduler) hasWithheldKeys(*groupState) bool { return s.agent.Replica.HasWithheldKeys() }
+
+// learnUndeletes lets a read-only client obtain the share of a holder that has missed an undelete within one read.
+// The periodic comparisons take longer than its timeout.
+func (s *Scheduler) learnUndeletes(ctx context.Context, _ *groupState) {
+	s.agent.learnLaterCommits(ctx, s.agent.Replica.TakeWithheldKeys())
+}

@@ -48,6 +48,7 @@ func (s *Scheduler) listJobs() []*job {
 		{run: func(ctx context.Context, _ *groupState) { s.budget.repayScanDebt(ctx) }, isDue: s.hasScanDebt},
 		{run: s.learnDueCommits, interval: learningInterval},
 		{run: s.checkHoldings, interval: holdingCheckInterval},
+		{run: s.learnUndeletes, isDue: s.hasWithheldKeys, interval: idleInterval},
 		{run: s.checkFormerRanges, interval: formerRangeInterval},
 		{run: func(ctx context.Context, _ *groupState) { s.agent.ConfirmDepartures(ctx) }, interval: idleInterval},
 		{run: s.maintainBindings, isDue: s.isBindingMaintenanceDue, interval: idleInterval},

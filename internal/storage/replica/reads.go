@@ -171,7 +171,9 @@ func (r *Replica) readRecord(
 		memory.isCacheable = isPlain && record.IsSettled() && record.Committed.Ballot != register.Ballot{}
 		memory.changeCount = keys.changeCount
 		memory.guard = r.getHistoryGuard(request, keys.active[request.Key], record)
-		memory.isWithheld = isDeletedForSender(request, record)
+		if memory.isWithheld = isDeletedForSender(request, record); memory.isWithheld {
+			r.withheld.addKey(request.Key)
+		}
 	}
 	var voter register.Voter
 	reply, clusterMap := &memory.reply, r.Map.Get()

@@ -116,6 +116,7 @@ type Replica struct {
 	// destroys has the destroyed keys that may have a departure, and lateCommits the keys outside the group's ranges
 	// whose commit has found an abandoned item.
 	destroys, lateCommits recentKeys
+	withheld              withheldKeys
 }
 
 // keyRange guards the records of one key range.

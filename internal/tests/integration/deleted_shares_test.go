@@ -40,6 +40,27 @@ func TestOnlyAClientThatMayUndeleteObtainsSoftDeletedShares(t *testing.T) {
 	})
 }
 
+func TestReadOnlyClientReadsFromASiteThatHasMissedAnUndelete(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets := c.createSecrets("app", 4, smallSecretSize)
+		c.waitUntilSettled(secrets)
+		c.applyAction(c.client, client.ActionDelete, secrets)
+		time.Sleep(5 * time.Second)
+		c.setPartitions(c.listAddresses(listSiteNodes(3)...))
+		time.Sleep(10 * time.Second)
+		c.applyAction(c.openSiteClient(0), client.ActionUndelete, secrets)
+		time.Sleep(20 * time.Second)
+		c.killNodes(append(listSiteNodes(1), listSiteNodes(2)...)...)
+		c.setPartitions()
+		reader := c.openRestrictedClient("read:app")
+		for path, expected := range secrets {
+			secret, err := reader.Get(t.Context(), path)
+			require.NoError(t, err)
+			require.Equal(t, expected, secret.Value)
+		}
+	})
+}
+
 func TestWriterWithoutHistoryObtainsAReplacedVersion(t *testing.T) {
 	runCluster(t, clusterOptions{lacksWorker: true}, func(t *testing.T, c *cluster) {
 		secrets := c.createRetainingPaths(1)
