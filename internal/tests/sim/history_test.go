@@ -101,7 +101,10 @@ func (c *checker) checkRetention(path *pathRecord, state *register.State) {
 	for version := range state.AllVersions() {
 		path.hasTimeError = path.hasTimeError || version.TimeError != 0
 	}
-	if path.hasTimeError && limit > 1 {
+	isUncertain := func(v register.RetainedVersion) bool {
+		return v.IsStable && v.ReplacedAt <= v.PutAt+v.TimeError+register.Timestamp(time.Minute.Microseconds())
+	}
+	if path.hasTimeError && limit > 1 && slices.ContainsFunc(state.Retained, isUncertain) {
 		maxCount++ // A version that may have been stable is kept beside one that was.
 	}
 	if len(state.Retained) > maxCount {

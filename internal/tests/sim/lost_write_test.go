@@ -267,7 +267,7 @@ func (c *checker) hasEndedPin(state *register.State, version *register.RetainedV
 	if !slices.ContainsFunc(state.Decisions, isUnverified) {
 		return false
 	}
-	if !version.HasSecret() && version.Version == state.Version-1 {
+	if !version.HasSecret() && version.Version == state.Version-1 && c.world.policy.MaxVersions <= 1 {
 		return true // The erased entry has no write ID to compare.
 	}
 	if !state.IsErased() {
