@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/client"
+	"github.com/wayward-custody/sharevault/internal/admin/maintenance"
 	"github.com/wayward-custody/sharevault/internal/admin/rollback"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/register"
+	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
 	"github.com/wayward-custody/sharevault/internal/redundancy/refresh"
 	"github.com/wayward-custody/sharevault/internal/server/status"
@@ -61,6 +63,7 @@ func (c *cluster) interruptWrites(
 	secrets secretSet, sendsCommit bool, write func(ctx context.Context, path string, wrap environmentWrapper),
 ) {
 	restored := slices.Concat(listSiteNodes(1), listSiteNodes(2), listSiteNodes(3))
+	time.Sleep(announcementDuration) // The earlier commits become durable, and their counters are announced.
 	rollBackDisks := c.copyDisks(restored...)
 	for _, path := range secrets.listPaths() {
 		ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
@@ -74,6 +77,16 @@ func (c *cluster) interruptWrites(
 	}
 	rollBackDisks()
 	c.startNodes(restored...)
+	// The other sites may have learned a commit from site 0. Their counters then prove the rollback.
+	report := c.waitForReport("the cluster serves, or needs consent", func(report *status.Report) bool {
+		return report.IsServing || sendsCommit && namesRemedy(report, "force-recovery", 1, 2, 3)
+	})
+	if !report.IsServing {
+		waitUntil(c.t, "the forced recovery has finished", func() error {
+			_, err := maintenance.ForceRecovery(c.t.Context(), c.collector, catchup.EvidenceGap{LacksDisks: true}, waitTimeout)
+			return err
+		})
+	}
 	c.waitUntilServing()
 }
 
