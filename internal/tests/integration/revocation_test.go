@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/admin/keyadmin"
 	"github.com/wayward-custody/sharevault/internal/cluster/revocation"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
@@ -16,6 +17,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // waitForDisconnection waits until each of ids has closed the connection of pool.
@@ -90,5 +92,25 @@ func TestRevokedCertificateIsRefusedByEveryNode(t *testing.T) {
 		c.startNodes(restarted)
 		c.callForReply(prober, restarted, new(revocation.OrderRequest), new(revocation.OrderReply))
 		c.waitForDisconnection(c.openPool(stolen.GetCredentials().GetPeer()), restarted)
+	})
+}
+
+func TestRevokedClientIsToldThatTheClusterIsUnavailable(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets, peer := c.createSecrets("app", 1, smallSecretSize), c.createRestrictedPeer("read:app")
+		settings := c.createPeerConfig(peer)
+		certificate, err := identity.LoadCertificate(settings.TLS.CertificateFile)
+		require.NoError(t, err)
+		revoked := c.openConfiguredClient(settings)
+		c.verifySecrets(revoked, secrets)
+		operator, err := keyadmin.OpenOperator(c.createClientConfig(identity.RoleOperator, ""))
+		require.NoError(t, err)
+		registerCleanup(t, operator.Close)
+		_, err = operator.RevokeKeys(t.Context(), revocation.GetPublicKey(certificate))
+		require.NoError(t, err)
+		time.Sleep(time.Minute) // This is virtual time.
+		_, err = revoked.Get(t.Context(), secrets.listPaths()[0])
+		require.Error(t, err)
+		knownbugtest.ExpectSymptom(t, "revoked-client-is-told-unavailable", errors.Is(err, client.ErrUnavailable), "the error is %v", err)
 	})
 }
