@@ -56,13 +56,15 @@ func TestCollectorProvesAndPrunesThroughDeathsAndItsOutage(t *testing.T) {
 		return status.IsProved && status.AuditedUntil.After(restartedAt)
 	})
 	require.Contains(t, string(b.expectExitCode(exitSuccess, "status", "--wait-healthy", "1m")), "proved until")
-	require.NoFileExists(t, filepath.Join(nodeLog, finished))
-	waitUntil(t, "the collector has pruned the finished segment", func() error {
-		if _, err := os.Stat(filepath.Join(collected, "node-2-3", finished)); !errors.Is(err, os.ErrNotExist) {
-			return fmt.Errorf("the result of stat is %w", cmp.Or(err, os.ErrExist))
-		}
-		return nil
-	})
+	// The node keeps a segment until the collector's saved state has consumed it.
+	for _, directory := range []string{nodeLog, filepath.Join(collected, "node-2-3")} {
+		waitUntil(t, "the finished segment has left "+directory, func() error {
+			if _, err := os.Stat(filepath.Join(directory, finished)); !errors.Is(err, os.ErrNotExist) {
+				return fmt.Errorf("the result of stat is %w", cmp.Or(err, os.ErrExist))
+			}
+			return nil
+		})
+	}
 	var report audit.Report
 	require.NoError(t, json.Unmarshal(b.expectExitCode(exitSuccess, "audit", "--json"), &report))
 	require.GreaterOrEqual(t, report.History.WriteCount, int64(40))
