@@ -37,13 +37,29 @@ func (r *PartitionReport) isValid() bool {
 	})
 }
 
-// getSeverity returns the index in statusOrder of the worst claim. All proofs have that of StatusReconstructed.
+// getSeverity returns the index of s in statusOrder. All proofs have that of StatusReconstructed.
+func (s Status) getSeverity() int {
+	return max(slices.Index(statusOrder, StatusReconstructed), slices.Index(statusOrder, s))
+}
+
+// getSeverity returns that of the worst claim.
 func (r *PartitionReport) getSeverity() int {
-	severity := slices.Index(statusOrder, StatusReconstructed)
+	severity := StatusReconstructed.getSeverity()
 	for _, claim := range r.Claims {
-		severity = max(severity, slices.Index(statusOrder, claim.Status))
+		severity = max(severity, claim.Status.getSeverity())
 	}
 	return severity
+}
+
+// isBetterThan reports whether the worst claim of r is better than that of other, or else some claim is
+// better and none is worse. Both must be valid.
+func (r *PartitionReport) isBetterThan(other *PartitionReport) bool {
+	hasBetterClaim, hasWorseClaim := false, false
+	for index, claim := range r.Claims {
+		difference := claim.Status.getSeverity() - other.Claims[index].Status.getSeverity()
+		hasBetterClaim, hasWorseClaim = hasBetterClaim || difference < 0, hasWorseClaim || difference > 0
+	}
+	return r.getSeverity() < other.getSeverity() || hasBetterClaim && !hasWorseClaim
 }
 
 // hasSoundViolation reports whether r has a violation that the absence of a part of a log cannot explain.
@@ -274,12 +290,11 @@ func (a *auditor) selectCellReports(cell int) (addresses []string) {
 	addresses = slices.DeleteFunc(addresses, func(address string) bool {
 		return checkedUntil.Sub(peers[address].Report.CheckedUntil) > a.options.TimeMargin
 	})
-	getSeverity := func(address string) int { return new(peers[address].Report).getSeverity() }
-	lowestSeverity := len(statusOrder)
-	for _, address := range addresses {
-		lowestSeverity = min(lowestSeverity, getSeverity(address))
-	}
-	return slices.DeleteFunc(addresses, func(address string) bool { return getSeverity(address) > lowestSeverity })
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return slices.ContainsFunc(addresses, func(other string) bool {
+			return new(peers[other].Report).isBetterThan(new(peers[address].Report))
+		})
+	})
 }
 
 // addPeer adds the findings of the collector at address that r lacks.
