@@ -91,6 +91,8 @@ type cluster struct {
 	collector    *status.Collector
 	coordinator  *coordinator.Coordinator
 	interception interception
+	// listPeers is nil outside a bubble; see [tcptest.StartNetwork].
+	listPeers func(source netip.Addr) map[netip.AddrPort]bool
 }
 
 // testNode is one member index. Its fields belong to the test's goroutine.
@@ -143,7 +145,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	registerCleanup(t, func() { _ = reservation.Close() })
 	c.block = block
 	if _, isInBubble := bubbleTests.Load(t); isInBubble {
-		tcptest.StartNetwork(t, block.GetPrefix())
+		c.listPeers = tcptest.StartNetwork(t, block.GetPrefix())
 	}
 	c.authority, err = identity.NewAuthority()
 	require.NoError(t, err)

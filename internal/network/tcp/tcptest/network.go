@@ -30,11 +30,13 @@ type network struct {
 	mutex     sync.Mutex
 	listeners map[netip.AddrPort]*listener
 	portCount int
+	// dialed holds the dialing end of each connection.
+	dialed []*conn
 }
 
 // StartNetwork keeps the connections to the addresses of prefix in memory, until the end of t.
-// Call it inside the bubble that uses them.
-func StartNetwork(t testing.TB, prefix netip.Prefix) {
+// Call it inside the bubble that uses them. listPeers returns the destinations of the open connections from source.
+func StartNetwork(t testing.TB, prefix netip.Prefix) (listPeers func(source netip.Addr) map[netip.AddrPort]bool) {
 	t.Helper()
 	n := &network{defaultSource: prefix.Addr(), listeners: map[netip.AddrPort]*listener{}}
 	unregister, isRegistered := tcp.RegisterNetwork(prefix, n)
@@ -42,7 +44,22 @@ func StartNetwork(t testing.TB, prefix netip.Prefix) {
 		t.Fatalf("prefix %v already has a network", prefix)
 	}
 	t.Cleanup(unregister)
+	return n.listPeers
 }
+
+func (n *network) listPeers(source netip.Addr) map[netip.AddrPort]bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	peers := map[netip.AddrPort]bool{}
+	for _, c := range n.dialed {
+		if c.local.Addr() == source && !c.hasClosed() {
+			peers[c.remote] = true
+		}
+	}
+	return peers
+}
+
+func (c *conn) hasClosed() bool { return c.checkOpen("list") != nil }
 
 func (n *network) allocatePortLocked(address netip.Addr) netip.AddrPort {
 	n.portCount++
@@ -80,6 +97,7 @@ func (n *network) Dial(ctx context.Context, source netip.Addr, destination netip
 	}
 	dialed, accepted := newConnectionPair(n.allocatePortLocked(source), destination)
 	l.backlog <- accepted
+	n.dialed = append(n.dialed, dialed)
 	return dialed, nil
 }
 

@@ -1,0 +1,32 @@
+package integration
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
+)
+
+func TestColdStartConnectsANodeToMostOthers(t *testing.T) {
+	runCluster(t, clusterOptions{hasHandoffSite: true, lacksWorker: true}, func(t *testing.T, c *cluster) {
+		nodes := c.listNodes()
+		getMaxPeerCount := func() (maxCount int) {
+			for _, id := range nodes {
+				maxCount = max(maxCount, len(c.listPeers(c.getNodeAddress(id))))
+			}
+			return maxCount
+		}
+		// The nodes of runCluster begin without a recovery.
+		initialCount := getMaxPeerCount()
+		require.Less(t, initialCount, 40)
+		c.killNodes(nodes...)
+		c.startNodes(nodes...)
+		c.waitUntilHealthy()
+		time.Sleep(70 * time.Second) // This exceeds the lifetime of an idle background connection.
+		peerCount := getMaxPeerCount()
+		knownbugtest.ExpectSymptom(t, "cold-start-connects-all-nodes", peerCount >= 40,
+			"a node has connections to %d of %d nodes, and had %d before the restart", peerCount, len(nodes), initialCount)
+	})
+}
