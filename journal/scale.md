@@ -1,6 +1,6 @@
 # The full-size runs
 
-The results of the first run are in `docs/benchmarks-scale.md` at commit `bccd749`, and those of the second at `55ce7038`. [The third](where-the-time-goes.md) has its own entry.
+The results of the first run are in `docs/benchmarks-scale.md` at commit `bccd749`, and those of the second at `55ce7038`. The third's are there at `3ca41fa0`. [It and the fourth](where-the-time-goes.md) have their own entry.
 
 ## First run
 

@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[The fourth run](#the-fourth-run) has the present table. The sections before it describe the third.
+
 ## 600 processes on one machine
 
 At 55ce7038, `dev up --sites 12 --groups-per-site 5 --netns` on 32 vCPUs, with gateways, map servers and a collector, 100,000 secrets and uniform keys. One run.
@@ -20,7 +22,7 @@ Does the read p99 hold at 20,000 reads and 4,000 writes a second on 40 million s
 
 ## The table
 
-One run at 807255cb: 600 nodes, 60 gateways and 40 million secrets on 236 virtual machines with 1,082 vCPUs, for 41 minutes and 738 core-hours. [The manual](../docs/benchmarks-scale.md) has the layout and every latency window. Each machine sampled `/proc` once a second ([sampler](_scripts/machine-time/sampler.py)). `status` was polled every 3.5 s, which is the resolution of the repair rows.
+One run at 807255cb: 600 nodes, 60 gateways and 40 million secrets on 236 virtual machines with 1,082 vCPUs, for 41 minutes and 738 core-hours. `docs/benchmarks-scale.md` at 3ca41fa0 has the layout and every latency window. Each machine sampled `/proc` once a second ([sampler](_scripts/machine-time/sampler.py)). `status` was polled every 3.5 s, which is the resolution of the repair rows.
 
 The shares are means over the phase's machines, up to its 90% mark. "Compute" is user time. "Send" is kernel and interrupt time, which is mostly sockets, the tunnel and wake-ups, but includes the system calls of the store. "Disk" is I/O wait. "Stolen" is time for which the host withheld the vCPU.
 
@@ -101,3 +103,74 @@ It missed the latency target, so by itself it did not justify the full size. I r
 ## The question for the fourth run
 
 With 600 nodes, 40 million secrets and the collectors running throughout, what is the read p99 in a rack's repair, is the audit proved, and what else breaks only there? One machine cannot answer it: it serves a twentieth of the load with 600 nodes, and holds a four-hundredth of the secrets. The third run paused its collectors, had a backlog in every window, and preceded the changes to reads, handoffs and overload. No run has lost 5 members of a full group, or made a backup or a `rebalance` at this size.
+
+## The fourth run
+
+One run at 3ca41fa0, on 239 virtual machines with 1,092 vCPUs, for 48 minutes and 868 core-hours. [The manual](../docs/benchmarks-scale.md) has the layout and every latency window, and [`full-size/`](_scripts/full-size) the scripts. A rehearsal on 8 machines took 7 core-hours; the 4 cores of a local one could not carry its 142 processes.
+
+**The answer.** The read p99 in a rack's repair is 140, 123 and 107 ms, and no request fails there. The audit proves the preload and the three racks, but one of 8 collectors falls 8 minutes behind. What breaks only at this size is everything after the loss of half a group.
+
+The columns and the limits are counted as for the third run. The nodes were polled every second.
+
+|Phase|Took|Limit|Half; 90%; last|Compute|Send|Disk|Stolen|Idle|The last ones|
+|-|-|-|-|-|-|-|-|-|-|
+|**A read during rack A's repair**|**35 ms; slowest 1% 140**|24; 39|Gateways' own p99: 71; 156; 344 ms|14%|34%|1%|13%|38%|Slower machines. Four gateways, with 34 to 49% stolen, have 83% of the slowest 1%|
+|The nodes of 1 vCPU meanwhile||||13%|31%|3%|12%|41%|None stands out: no group is asked by over 5% of the slowest reads|
+|A write meanwhile|250 ms; slowest 1% 642|136; 234|||||||Not attributed|
+|Rack A, 4 vCPUs a node, 9.4 million items|48 s|4.7 s|45; 48; 48 s|16%|21%|2%|11%|49%|Slower machines. The last three groups each have a member with 30 to 52% stolen; the first two, at 36 and 37 s, none above 27%|
+|Rack C, 4 vCPUs, 9.4 million|44 s|4.7 s|42; 44; 44 s|20%|26%|2%|8%|44%|No tail|
+|Rack B, 1 vCPU, 9.2 million|133 s|10 s|131; 133; 133 s|35%|43%|1%|9%|12%|No tail. The machines are busy|
+|Recovery of a group with 5 empty members, 2.66 million records each|284 s|Not counted|Members: 273; 284; 284 s|18%|31%|1%|8%|42%|No tail. What they wait for was not found|
+|Its rebuild of 856,000 stripes|Unfinished after 510 s|230 s, at [3,700 a second](bulk-jobs.md#profiles)||39%|29%|1%|5%|27%|Only 2 of the 60 gateways gave orders|
+|Preload of 40 million, storage machines of 1 vCPU a node|990 s, paced|22 s|Generators: 981; 986; 990 s|18%|25%|2%|10%|45%|No tail: each adjusted its concurrency to a common deadline|
+|Full backup, the same machines|186 s|2 s|Shards: 151; 164; 186 s|14%|25%|1%|9%|50%|Slower machines: the last three have 18 to 31% stolen, against a mean of 7%. The preload overlapped its first 35 s|
+|Increment under load|108 s|Not counted|Shards: 75; 96; 108 s|17%|33%|2%|10%|37%|Slower machines: the last two have 45 and 26% stolen|
+|Read of all secrets|196 s|2 s|Generators: 146; 163; 196 s|23%|41%|1%|8%|26%|A slower machine: 43% stolen, against a mean of 7%|
+
+The first row counts the client machines, the rack rows the surviving machines of the site, and the group rows its 10 machines. **Only the median read and write are within twice their limit.** The read p99 is at 2.7 to 3.6 times, and the best repair at 9.
+
+|Figure|Third run|Fourth|
+|-|-|-|
+|Read p50; p99 in a repair|51 to 60; 289 to 374 ms|34 to 36; 107 to 140 ms|
+|Echo p50; p99 in rack A's|5.8; 141 ms|2.8; 57 ms|
+|Rack with 4; 1 vCPUs a node|71 and 117; 254 s|48 and 44; 133 s|
+|vCPUs of nodes and gateways at the design load|240|173|
+|Handoffs; rebuilt items after the preload|3.4 million; 36 million|0; 288,000|
+
+The comparison attributes nothing to one change. The code, the backlog and the hosts all differ, and the echo alone is 2.5 times as fast.
+
+### What stands in the way
+
+1. **The read tail is a starved gateway's.** The median gateway is at 71 to 91 ms. The echo's p99.87, which predicts the slowest of 8 replies, is 136 to 172 ms above its minimum, and the reads' p99 is 85 to 119 above their floor. The idle cluster's echo already has a p99.87 of 35 ms. A load balancer that avoids slow gateways was again not measured.
+2. **A rack on 4 vCPUs waits for its own defaults.** The nodes were killed, not silenced, so the repair delay was 11 s, and the pace takes 24 s more. The best group needed 36 s.
+3. **On 1 vCPU the machines are busy,** and more in the kernel than in the nodes.
+
+### The audit
+
+|Period|Lag of the most current collector|Of the others, at most|Of the slowest|
+|-|-|-|-|
+|Preload of 40,000 writes a second|15 to 44 s|53 s|293 s|
+|Backup, quiet load and rack A|15 to 62 s|75 s|395 s|
+|Racks B and C, and the replacements|16 to 162 s|205 s|449 s|
+|From the loss of the 5 members|40 to 171 s|274 s|473 s|
+
+All 8 verdicts were proofs until those members were replaced, and 6 reached past the end of rack C's repair. The loss caused the designed gap in 7 claims. All collectors then proved from 15 s after it, through the region's outage. A state ended at 4.6 to 5.0 GB for 11 million writes, and no disk had under 11 GB free when sampled.
+
+I planned to keep the proof whole by shipping the 5 logs before the wipe. In the rehearsal that still gave the gap, so the run lost them. The slowest collector's bug was fixed while the cluster ran, but I read that only afterwards, and so missed the chance to measure the fix.
+
+### Hard cases
+
+|Case|Measurement|Outcome|
+|-|-|-|
+|A collector that is once behind stays behind|Above|[Fixed](bugs/paced-rounds-read-ahead-of-uploads.md), but [not measured at this size](bugs/audit-unproved-at-full-size.md)|
+|A lagging collector loses minutes of a dead node's log|Two losses 225 s apart became a gap in `secrecy`|[Open](bugs/lagging-collector-loses-logs-of-dead-nodes.md). Its spread to other verdicts is [fixed](bugs/gap-of-one-collector-spreads.md)|
+|The automatic rebuild is slow|173,000 items in 510 s, in rounds of about 1,000 stripes. 770,000 stripes were left|Not measured again|
+|`rebuild` took nearly all groups for down|It grew to 15.9 GB in 36 s, rebuilt 24 items in 160 s, and reported 11.2 of 12.7 million stripes in unavailable groups. Each of its 15 parts first asked all 600 nodes for a full page. By inference, those calls timed out, which excludes a node for 200 s|Not measured again|
+|A drain would take 10 hours|41,500 stripes in 5 minutes, beside other jobs|[Open](bugs/bulk-jobs-unfinished-under-load.md)|
+|Refreshes hand off while a group recovers|The 5 retired holders exposed all writes of the group. Their refresh made most of 540,000 handoffs, of which the clients' puts explain 75,000. The read p99 was 229 ms meanwhile|Kept: it ends an exposure sooner|
+|Retired holders of different sites add up|Three racks in 5 minutes gave 1.8 million writes 3 of them. After the group, 2.4 million still awaited their refresh at the end, the oldest for 16 minutes|As designed; the count fell by 2,000 to 4,500 a second|
+|A replacement on 1 vCPU fills slowly|100 s to catch up and over 6 minutes for its items, beside those refreshes|Not examined|
+|Starved gateways refuse requests|0.011% of the reads|[Open](bugs/full-size-load-is-refused-in-part.md)|
+|A cold start connects all nodes|About 1,200 sockets on each|[Open](bugs/cold-start-connects-all-nodes.md)|
+
+My wrong guesses: that the pull of revoked keys caused those connections, and that the `rebalance` beside it had broken `rebuild`. On 60 nodes, a `rebuild` during a drain finds every stripe whole. The run did not repeat the closed loop, the scale-out or Zipf keys.

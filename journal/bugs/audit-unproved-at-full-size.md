@@ -1,9 +1,9 @@
-# The audit has not proved a run at full size (open)
+# At full size, the audit has fallen minutes behind (open)
 
 **Found by** a model, in a measurement.
 
-**Symptom.** The collectors of [that run](../../docs/benchmarks-scale.md) fell behind. Their later fixes were not measured at that size.
+**Symptom.** The third full-size run had no proof at all. [The fourth](../where-the-time-goes.md#the-audit) proved the preload and three racks. But one of 8 collectors was over 5 minutes behind for about 10 minutes, and at most 473 s. After the second rack, the others stayed 100 to 274 s behind for 12 minutes, on machines that were 37% idle.
 
-**Cause.** See [the run](../where-the-time-goes.md).
+**Cause.** [Paced rounds read ahead of the uploads](paced-rounds-read-ahead-of-uploads.md), as shown for the slowest collector. The others were paced too, but their samples were not analysed.
 
-**State.** Not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** That cause was fixed during the run, in aee5db28, and the fix is measured only on 50 nodes. [The known issues](../../docs/known-issues.md) say why this has no test.

@@ -1,6 +1,6 @@
 # A start of the whole cluster connects each node to most others (open)
 
-**Found by** the model that rehearsed the full-size run: with 120 nodes, each kept 410 sockets, and the bootstrap took 28 to 102 s on 4 cores. With 600 nodes it took 4 s, and each still had about 1,200 sockets 42 minutes later, against 420 on a replacement. Those two counts are a machine's, less an estimate for its tunnel.
+**Found by** the model that rehearsed the full-size run: with 120 nodes, each kept 410 sockets, and the bootstrap took 28 to 102 s on 4 cores. With 600 nodes it took 4 s, and each still had about 1,200 sockets 42 minutes later, against about 450 on a replacement. Those two counts are a machine's, less an estimate for its tunnel.
 
 **First cause,** by reading. A node needs the revoked keys before it ships a log. It asked one group after another while its peers were not yet up. Since d512ea35 it asks its own group and three others (`revocation.TestNodeAsksOnlyFourGroups`), at the cost that it ships no log while none of those has 5 members that answer. That left 368 of the 410 sockets, so it was not the main cause.
 

@@ -6,4 +6,4 @@
 
 **Cause.** Each return needs a gateway's ballot. See [the design](../handoff-returns.md).
 
-**State.** Partly fixed: [batches](../handoff-returns.md#batches) return 864 to 1,046 a second on 120 nodes under load (`delegation.TestReturnsWithEqualVotersShareABatch`). The rest is open. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**State.** Partly fixed: [batches](../handoff-returns.md#batches) return 864 to 1,046 a second on 120 nodes under load (`delegation.TestReturnsWithEqualVotersShareABatch`). At [full size](../where-the-time-goes.md#the-fourth-run), 540,000 fell by 750 to 2,100 a second under load, and to 14,000 within 9 minutes. The rest is open. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
