@@ -263,7 +263,9 @@ type segmentScan struct {
 	damage error
 	// isLagging is true if the copy is intact, but shorter than one that an earlier round has read.
 	isLagging bool
-	cursor    *msglog.Cursor
+	// isDiscarded is true if the collector may have removed what such a copy lacks.
+	isDiscarded bool
+	cursor      *msglog.Cursor
 	// isPaused is true if the scan stopped at the chain's readLimit.
 	isPaused bool
 }
@@ -284,6 +286,9 @@ func (s *scanner) scanChain(ctx context.Context, current *chain) error {
 		}
 		if best == nil {
 			current.hasBacklog = true
+			return nil
+		}
+		if best.isDiscarded {
 			return nil
 		}
 		subject := current.Owner.getSubject()
@@ -464,6 +469,7 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 	case !isResumed:
 		summary := reader.GetSummary()
 		scan.isLagging = summary.End.BlockCount < resumeAt.BlockCount && summary.Seal == msglog.SealNone
+		scan.isDiscarded = scan.isLagging && s.round.mayBeDiscardedFrom(summary.End)
 		scan.damage = fmt.Errorf("segment %s lacks block %d, which an earlier audit has read", segment.File, resumeAt.BlockCount)
 	}
 	if scan.state.EndOffset = 0; scan.damage == nil && scan.cursor != nil {

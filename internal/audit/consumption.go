@@ -23,6 +23,8 @@ func (s *chainState) getReadSize(index uint64) (size int64, isKnown bool) {
 }
 
 // listReadSizes returns the argument of [Continuous.AfterSave].
+//
+// Invariant: a size covers no block that a later round would read. A silent client can have more than its pruned copy.
 func (a *auditor) listReadSizes() map[string]int64 {
 	sizes := map[string]int64{}
 	for _, segment := range a.round.retiredSegments {
@@ -34,9 +36,6 @@ func (a *auditor) listReadSizes() map[string]int64 {
 				sizes[segment.File], _ = current.getReadSize(segment.Index)
 			}
 		}
-	}
-	for _, file := range a.report.PrunableFiles {
-		sizes[file] = WholeSegment
 	}
 	return sizes
 }
@@ -80,6 +79,14 @@ func (c *Continuous) VisitUnreadLogs(visit func(getReadSize func(msglog.Segment)
 		}
 		return WholeSegment
 	})
+}
+
+// mayBeDiscardedFrom reports whether the owner of the state may remove the blocks that follow end.
+//
+// Invariant: it discards only blocks that it has not read. A preview reads ahead of it, so a copy that has become
+// shorter is damaged only if it lacks a block of the snapshot.
+func (r *round) mayBeDiscardedFrom(end msglog.Position) bool {
+	return r != nil && r.snapshotChains != nil && end.BlockCount >= r.snapshotChains[end.Chain].End.BlockCount
 }
 
 // listChainStates returns the value of [progress.Chains].

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -50,5 +51,59 @@ func TestRenewedSnapshotFreesTheTablesThatACompactionHasReplaced(t *testing.T) {
 		tables := c.listObsoleteTables()
 		require.NoError(t, c.continuous.RenewSnapshot())
 		require.Equal(t, tables, c.listObsoleteTables())
+	})
+}
+
+func TestPreviewAcceptsTheDiscardOfBlocksThatOnlyItHasRead(t *testing.T) {
+	for name, isConsumed := range map[string]bool{"unread blocks": false, "consumed blocks": true} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			c.runSteps(stepDuration)
+			file := filepath.Join(c.collectedDirectory, filepath.Base(c.listFiles(c.getNode(1, 0))[0]))
+			prefix, err := os.ReadFile(file)
+			require.NoError(t, err)
+			c.advanceClock()
+			if c.shipLogs(); isConsumed {
+				c.runRounds()
+			}
+			content, err := os.ReadFile(file)
+			require.NoError(t, err)
+			require.Greater(t, len(content), len(prefix))
+
+			preview, err := openState(c.stateDirectory, true)
+			require.NoError(t, err)
+			defer func() { require.NoError(t, preview.Close()) }()
+			options := c.options
+			options.Until = time.Now().Add(-stepDuration)
+			runPreviewRound := func(copyContent []byte) *Report {
+				require.NoError(t, os.WriteFile(file, copyContent, 0o600))
+				a, err := preview.runRound(t.Context(), options, nil, false)
+				require.NoError(t, err)
+				return &a.report
+			}
+			checkReport(t, runPreviewRound(content), proved)
+			if report := runPreviewRound(prefix); isConsumed {
+				require.Equal(t, StatusViolated, report.GetClaim(ClaimLogIntegrity).Status)
+			} else {
+				checkReport(t, report, proved)
+				checkReport(t, runPreviewRound(content), proved)
+			}
+		})
+	}
+}
+
+// Its sender may have a longer file, whose end the collector has discarded, and deletes what is reported as consumed.
+func TestSilentClientsSegmentIsConsumedOnlyAsFarAsItWasRead(t *testing.T) {
+	runWithCollector(t, "pruned copy", func(t *testing.T, c *collector) {
+		c.storeWrite()
+		c.runSteps(stepDuration)
+		file := filepath.Join(c.collectedDirectory, filepath.Base(c.listFiles(testClient)[0]))
+		information, err := os.Stat(file)
+		require.NoError(t, err)
+		var consumedSize int64
+		c.continuous.AfterSave = func(readSizes map[string]int64) { consumedSize = max(consumedSize, readSizes[file]) }
+		c.isDelayed[testClient], c.options.TimeMargin = true, stepDuration/silentMarginCount
+		c.settleAudit()
+		require.NoFileExists(t, file)
+		require.Equal(t, information.Size(), consumedSize)
 	})
 }

@@ -56,6 +56,8 @@ type Continuous struct {
 	noticedAt   map[any]time.Time
 	maxGapCount int
 	assignment  assignment
+	// snapshotChains holds the chains with which a preview has started, and is nil for the owner of the state.
+	snapshotChains map[msglog.ChainID]chainState
 
 	// inputMutex is held while a round reads segments or has temporary files. It guards readChains.
 	inputMutex sync.Mutex

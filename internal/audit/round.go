@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,6 +85,8 @@ type round struct {
 	logs            logStatuses
 	// format1Files holds the shards of the state that this round imports.
 	format1Files []string
+	// snapshotChains is [Continuous.snapshotChains].
+	snapshotChains map[msglog.ChainID]chainState
 
 	noticeMutex              sync.Mutex
 	gracePeriod              time.Duration
@@ -146,6 +149,11 @@ func (c *Continuous) startRound(options Options) (*auditor, error) {
 	r.FormatVersion = stateFormatVersion
 	a.history, a.affectedUntil = r.History, r.AffectedUntil
 	a.report.Claims, a.report.History, a.report.Worst = r.Claims, r.Counts, r.Worst
+	if c.previewDirectory != "" && c.snapshotChains == nil {
+		c.snapshotChains = map[msglog.ChainID]chainState{}
+		maps.Copy(c.snapshotChains, r.Chains)
+	}
+	r.snapshotChains = c.snapshotChains
 	for id, state := range r.Chains {
 		a.chains[id] = &chain{chainState: state, id: id, cursor: c.cursors[id]}
 	}

@@ -91,7 +91,7 @@ func (c *copyCache) isDiscardable(file string) bool {
 		return false
 	}
 	entry := c.getEntry(file)
-	// The segment of a silent client is pruned as consumed, and can still be continued.
+	// A consumed segment can arrive again after the state has dropped its chain.
 	return !entry.isPinned && entry.consumedSize != audit.WholeSegment && time.Since(entry.retainedAt) < retentionClaimTimeout
 }
 
