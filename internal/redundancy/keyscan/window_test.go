@@ -112,3 +112,27 @@ func TestLastMemberOfAGroupCannotShortenWindows(t *testing.T) {
 	require.Len(t, windows, 3, "one window for each part")
 	require.Equal(t, []placement.GroupID{5}, windows[0].ListUnavailableGroups())
 }
+
+func TestFullNodesSendFewPagesBeyondTheirWindows(t *testing.T) {
+	const groupCount = 60
+	clusterMap := replicatest.NewMap(t, groupCount)
+	var mutex sync.Mutex
+	var pageCount, discardedCount int
+	// Each key range of a node takes 2 pages.
+	windows := listWindows(t, groupCount, func(node placement.NodeID, span Span) ([]placement.KeyID, Position, error) {
+		for index := span.Start.GetRange(); Position(index)*positionsPerRange < span.End; index++ {
+			if clusterMap.KeepsRange(node.Group, index) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if pageCount++; index > span.Start.GetRange()+1 {
+					discardedCount++
+				}
+				return nil, min(max(span.Start, Position(index)*positionsPerRange)+positionsPerRange/2, span.End), nil
+			}
+		}
+		return nil, span.End, nil
+	})
+	require.NotEmpty(t, windows)
+	require.Positive(t, pageCount)
+	require.Zero(t, discardedCount, "pages of key ranges far beyond the start of their request")
+}

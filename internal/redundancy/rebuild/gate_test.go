@@ -33,11 +33,8 @@ func TestHelpersComputeInsideTheGate(t *testing.T) {
 	var isSumming atomic.Bool
 	var readCount, runningCount, overlapCount atomic.Int64
 	c.intercept = func(call exchange) error {
-		switch call.request.(type) {
-		case *SumRequest:
+		if _, isSum := call.request.(*SumRequest); isSum {
 			isSumming.Store(true)
-		case *CloseRequest:
-			isSumming.Store(false)
 		}
 		return nil
 	}
@@ -51,7 +48,8 @@ func TestHelpersComputeInsideTheGate(t *testing.T) {
 			}
 		}}
 	}
-	c.requireAllRebuilt(c.runPass(Options{Concurrency: 1}))
+	// Unlike a pass, a round has all its descriptions before its first sum.
+	c.requireAllRebuilt(c.newWorker(DefaultWorkerBytesPerSecond).runRound(t.Context(), 0))
 	require.Positive(t, readCount.Load())
 	require.Zero(t, overlapCount.Load())
 }

@@ -164,3 +164,25 @@ func TestInvalidKeyOfOneHelperStopsNoOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeBacklogGetsConcurrentRounds(t *testing.T) {
+	c, starts := newMemoryCluster(t), map[placement.KeyID]bool{}
+	c.writeUndecodableStripes(4)
+	c.intercept = func(call exchange) error {
+		if claim, isClaim := call.reply.(*Losses); isClaim {
+			request, _ := call.request.(*LossesRequest)
+			claim.StripeCount, starts[request.Start] = stripesPerRound, true
+		}
+		return nil
+	}
+	w := c.newWorker(DefaultWorkerBytesPerSecond)
+	first := w.runRounds(t.Context(), 0, countRounds(nil))
+	c.requireAllRebuilt(first)
+	c.writeUndecodableStripes(8)
+	second := w.runRounds(t.Context(), 0, countRounds(first))
+	require.Positive(t, second.RebuiltStripeCount)
+	require.Len(t, starts, 1+maxRoundCount, "each round samples other keys")
+
+	first.RebuiltItemCount = 0
+	require.Equal(t, 1, countRounds(first), "after a round without progress")
+}

@@ -14,6 +14,8 @@ type Report struct {
 	IsWhole bool `json:"is_whole"`
 	Pass
 	PassCount int `json:"passes"`
+	// claimedStripeCount is the backlog that the members reported to a worker.
+	claimedStripeCount uint64
 	// RebuiltStripeCount counts the stripes whose planned items all became durable,
 	// and UnverifiedStripeCount those of them that had no digest, and a helper in every sum.
 	RebuiltStripeCount    int `json:"rebuilt_stripes"`

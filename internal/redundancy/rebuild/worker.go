@@ -17,6 +17,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/protocol"
 	"github.com/wayward-custody/sharevault/internal/core/sharing"
+	"github.com/wayward-custody/sharevault/internal/network/rpc"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
@@ -35,6 +36,10 @@ const (
 	// A group that has lost more than 1 in siteLossDivisor of its stripes may have lost its site.
 	// The replacement of 8 members at once leaves 1 in 15 without an item, and that of 9 leaves 3 in 10.
 	siteLossDivisor = 10
+	// A round waits for about 7 round trips. So a group runs up to maxRoundCount at once, one for each
+	// stripesPerRound of its backlog, which makes it rare that two take the same keys.
+	maxRoundCount   = 8
+	stripesPerRound = 8 * maxDescribeCount
 	// waitLogInterval is the least time between two log lines about a group in which nothing was rebuilt.
 	waitLogInterval = 5 * time.Minute
 )
@@ -108,8 +113,9 @@ func (w *worker) serveGroups(ctx context.Context) {
 
 func (w *worker) serveGroup(ctx context.Context, group placement.GroupID) {
 	waitLog := rate.Sometimes{Interval: waitLogInterval}
+	var report *Report
 	for interval := pollInterval; timing.SleepFor(ctx, interval) == nil && !w.liveMap.Get().IsRemoved(group); {
-		switch report := w.runRound(ctx, group); {
+		switch report = w.runRounds(ctx, group, countRounds(report)); {
 		case report == nil:
 			interval = pollInterval
 		case report.RebuiltItemCount > 0:
@@ -128,6 +134,26 @@ func (w *worker) serveGroup(ctx context.Context, group placement.GroupID) {
 			}
 		}
 	}
+}
+
+// countRounds returns the number of concurrent rounds that follow previous, which may be nil.
+func countRounds(previous *Report) int {
+	if previous == nil || previous.RebuiltItemCount == 0 {
+		return 1
+	}
+	return int(min(max(previous.claimedStripeCount/stripesPerRound, 1), maxRoundCount))
+}
+
+// runRounds returns the report of one of count concurrent rounds with the totals of all, or nil if none found a key.
+func (w *worker) runRounds(ctx context.Context, group placement.GroupID, count int) (total *Report) {
+	reports := make([]*Report, count)
+	rpc.RunAll(count, func(index int) { reports[index] = w.runRound(ctx, group) })
+	for _, report := range reports {
+		if report != nil {
+			total = report.AddTotals(total)
+		}
+	}
+	return total
 }
 
 // runRound rebuilds what it can of a sample of the group's lost stripes. It returns nil if there is none.
@@ -153,6 +179,9 @@ func (w *worker) runRound(ctx context.Context, group placement.GroupID) *Report 
 	w.throttle.SetRate(bytesPerSecond)
 	r := newRebuilder(Options{BytesPerSecond: w.BytesPerSecond}, w.liveMap.Get(), credentials, w.call, w.throttle)
 	r.scope = &workerScope{group: group, allowsNoSurvivor: excludesSiteLoss(claims)}
+	for _, claim := range claims {
+		r.report.claimedStripeCount += claim.StripeCount
+	}
 	// A claim selects only the keys. Two members must agree on the write, and each holder reports its own loss.
 	records, failures := callNodes[Inventory](ctx, r.callNode, createRequests(claims, request))
 	r.recordFailures(failures)
