@@ -61,6 +61,8 @@ func (m *Request) Code(c *codec.Codec) {
 type MergeMark struct {
 	Term       placement.Term
 	MapVersion uint64
+	// MoveMapVersion is 0, or the version of a map whose moving key ranges the node has merged from its partners.
+	MoveMapVersion uint64
 }
 
 // Replica is the register of one node, and the merge that it has finished in its present life.
@@ -76,6 +78,7 @@ func (r *Replica) Code(c *codec.Codec) {
 	if r.Register.Code(c); r.Promise != 0 {
 		codec.Uint(c, &r.Merged.Term)
 		codec.Uint(c, &r.Merged.MapVersion)
+		codec.Uint(c, &r.Merged.MoveMapVersion)
 		codec.Uint(c, &r.BlockedTerm)
 	}
 }

@@ -194,7 +194,7 @@ func TestWitnessedRegisterIgnoresOneMember(t *testing.T) {
 func TestStatusRoundTrip(t *testing.T) {
 	state := newState(newTestMap(t, "aabbcc"), 1<<40, PhaseClosing, 0b11)
 	state.AbsentSites = 1
-	expected := Status{Replica: Replica{Register{1 << 41, *state}, MergeMark{5, 6}, 4}, Life: 7, MapVersion: 8,
+	expected := Status{Replica: Replica{Register{1 << 41, *state}, MergeMark{5, 6, 9}, 4}, Life: 7, MapVersion: 8,
 		IsReady: true}
 	var actual Status
 	require.NoError(t, codec.Decode(codec.Encode(&expected), &actual))

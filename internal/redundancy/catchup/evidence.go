@@ -63,24 +63,36 @@ func isCompleteAndDurable(status DonorStatus) bool {
 // isCurrent reports whether the donors have every acknowledged write that their group recorded in a
 // key range that it joined at joinVersion, whichever disks were rolled back.
 func (e *groupEvidence) isCurrent(joinVersion uint64) bool {
-	return e.countDonors(func(status DonorStatus) bool {
-		return status.IsComplete && status.IsReady && status.InheritedVersion >= joinVersion
-	}) >= minCoveringCount
+	return e.selectCurrent(joinVersion).Count() >= minCoveringCount
+}
+
+func (e *groupEvidence) selectCurrent(joinVersion uint64) (members placement.MemberSet) {
+	for member := range e.merged.All() {
+		if status := &e.statuses[member]; status.IsComplete && status.IsReady && status.InheritedVersion >= joinVersion {
+			members = members.Add(member)
+		}
+	}
+	return members
+}
+
+// isCurrentIn is [groupEvidence.isCurrent] for group in one key range. A member that has not inherited it counts only
+// as a substitute, because any other may have voted, and then have recovered under a map without the key range.
+func (e *groupEvidence) isCurrentIn(clusterMap *placement.Map, index placement.RangeIndex, group placement.GroupID) bool {
+	members := e.selectCurrent(getJoinVersion(clusterMap, index, group))
+	if isMovingTo(clusterMap, index, group) {
+		for member := range e.selectCurrent(0).All() {
+			if clusterMap.IsSubstitute(index, placement.NodeID{Group: group, Member: member}, e.statuses[member].Life) {
+				members = members.Add(member)
+			}
+		}
+	}
+	return members.Count() >= minCoveringCount
 }
 
 // hasLostDisks reports whether the group cannot supply 7 complete disks, however long a recovery waits.
 func (e *groupEvidence) hasLostDisks() bool {
 	return e.isRemoved || e.countDonors(hasDurableGenerations) >= placement.MinActiveMemberCount &&
 		e.merged.Count()-e.countCompleteDisks() > placement.GroupSize-placement.MinActiveMemberCount
-}
-
-// getFinishedJoinVersion returns the map version that a member of group must have inherited to hold its
-// votes in a key range. It is 0 during a move to group, when the previous primary groups hold them.
-func getFinishedJoinVersion(clusterMap *placement.Map, index placement.RangeIndex, group placement.GroupID) uint64 {
-	if isMovingTo(clusterMap, index, group) {
-		return 0
-	}
-	return getJoinVersion(clusterMap, index, group)
 }
 
 // findRangeGap returns what evidence, which is indexed by group, lacks for one set of primary groups of a key range.
@@ -99,7 +111,7 @@ func findRangeGap(
 	current, covering := suspension.Holders{MaybeSuspended: suspended}, suspension.Holders{MaybeSuspended: suspended}
 	for stripe, group := range primaries {
 		donors := &evidence[group]
-		if donors.isCurrent(getFinishedJoinVersion(clusterMap, index, group)) {
+		if donors.isCurrentIn(clusterMap, index, group) {
 			current.Groups |= 1 << stripe
 		}
 		if donors.isCovering() {
@@ -134,10 +146,10 @@ func (s *Service) findGap(
 		if latest.KeepsRange(s.Self.Group, index) && latest.GetRangeVersion(index) != clusterMap.GetRangeVersion(index) {
 			return gap, fmt.Errorf("key range %d moved during the recovery", index)
 		}
-		if isRestoredByPartner(clusterMap, state, index, s.Self.Group, evidence) {
-			continue
-		}
-		for _, primaries := range [...][placement.StripeCount]placement.GroupID{clusterMap.Ranges[index], clusterMap.GetPreviousPrimaries(index)} {
+		for _, primaries := range clusterMap.ListVotingGroups(index) {
+			if isRestoredByPartner(clusterMap, state, index, primaries, s.Self.Group, evidence) {
+				continue
+			}
 			if slices.Contains(primaries[:], s.Self.Group) {
 				gap.AddGap(findRangeGap(clusterMap, index, primaries,
 					state.GetSuspendedStripes(clusterMap, index, primaries), evidence))

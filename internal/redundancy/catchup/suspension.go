@@ -87,31 +87,36 @@ func findStateGap(clusterMap *placement.Map, state *suspension.State, evidence [
 	return EvidenceGap{}
 }
 
-// isRestoredByPartner reports whether the other group of the pair of a key range holds all votes of group. No other
-// quorum exists while the suspension is active, and the partner has merged the earlier votes.
+// isRestoredByPartner reports whether the other group of the pair of primaries, the present or previous groups of a key
+// range, holds all votes that group has cast in their quorums. They have no other quorum while the suspension is
+// active, and the partner has merged the earlier votes. model/pair_recovery.pml checks this during a move.
 func isRestoredByPartner(
-	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, group placement.GroupID,
-	evidence []groupEvidence,
+	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex,
+	primaries [placement.StripeCount]placement.GroupID, group placement.GroupID, evidence []groupEvidence,
 ) bool {
-	partner, hasPartner := findPartner(clusterMap, state, index, group)
+	partner, hasPartner := findPartner(clusterMap, state, primaries, group)
 	if !hasPartner {
 		return false
 	}
+	_, isMoving := clusterMap.FindMove(index)
 	return evidence[partner].countDonors(func(status DonorStatus) bool {
 		merged := status.Suspension.Merged
+		mergedVersion := merged.MapVersion
+		if isMoving {
+			mergedVersion = merged.MoveMapVersion
+		}
 		return status.IsReady && isCompleteAndDurable(status) && status.Suspension.State == *state &&
-			merged.Term == state.Term && merged.MapVersion >= clusterMap.GetRangeVersion(index)
+			merged.Term == state.Term && mergedVersion >= clusterMap.GetRangeVersion(index)
 	}) >= placement.MinActiveMemberCount
 }
 
-// findPartner returns the other group of the active pair of a key range, if group is one of that pair. No group
-// recovers from its partner during a move.
+// findPartner returns the other group of the active pair of primaries, if group is one of that pair.
 func findPartner(
-	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, group placement.GroupID,
+	clusterMap *placement.Map, state *suspension.State, primaries [placement.StripeCount]placement.GroupID,
+	group placement.GroupID,
 ) (partner placement.GroupID, hasPartner bool) {
-	primaries := clusterMap.Ranges[index]
 	omitted, ownStripe := state.GetOmittedStripes(clusterMap, primaries), slices.Index(primaries[:], group)
-	if _, isMoving := clusterMap.FindMove(index); state.Phase != suspension.PhaseActive || isMoving ||
+	if state.Phase != suspension.PhaseActive ||
 		omitted.Count() != placement.SuspendedStripeCount || ownStripe < 0 || omitted.Contains(ownStripe) {
 		return 0, false
 	}
@@ -123,13 +128,14 @@ func findPartner(
 	return partner, true
 }
 
-// createMergeMark returns the mark of a merge under clusterMap. That of a pair omits the key ranges that are moving,
-// and the end of a move does not raise the version of its range.
+// createMergeMark returns the mark of a complete merge under clusterMap. That of a pair has the moving key ranges
+// apart, because their merge counts only until the move ends, which does not raise the version of a range.
 func createMergeMark(clusterMap *placement.Map, state *suspension.State) suspension.MergeMark {
-	if state.Phase == suspension.PhaseActive {
-		return suspension.MergeMark{Term: state.Term, MapVersion: getSettledVersion(clusterMap)}
+	mark := suspension.MergeMark{Term: state.Term, MapVersion: clusterMap.Version}
+	if state.Phase == suspension.PhaseActive && len(clusterMap.Moves) > 0 {
+		mark.MapVersion, mark.MoveMapVersion = getSettledVersion(clusterMap), clusterMap.Version
 	}
-	return suspension.MergeMark{Term: state.Term, MapVersion: clusterMap.Version}
+	return mark
 }
 
 // AttemptSuspensionMerge makes one attempt at the merge that the suspension state asks of this node, if any. While
@@ -153,19 +159,58 @@ func (s *Service) AttemptSuspensionMerge(ctx context.Context) error {
 			merges, ranges = append(merges, merge), append(ranges, index)
 		}
 	}
-	if err := s.runMerges(ctx, clusterMap, state, merges); err != nil {
-		return err
+	// The moving key ranges come last, so that an absent source or target delays no other.
+	if own.Merged.Term != mark.Term || own.Merged.MapVersion != mark.MapVersion {
+		if err := s.runMerges(ctx, clusterMap, state, merges); err != nil {
+			return err
+		}
+		if isReturning {
+			// A pair may have promised a higher ballot, so that an earlier vote must not complete a later pair's quorum.
+			s.Replica.DiscardVotes(ranges)
+		}
+		if err := s.completeMerge(ctx, suspension.MergeMark{Term: mark.Term, MapVersion: mark.MapVersion}); err != nil {
+			return err
+		}
 	}
-	if isReturning {
-		// A pair may have promised a higher ballot, so that an earlier vote must not complete a later pair's quorum.
-		s.Replica.DiscardVotes(ranges)
+	if mark.MoveMapVersion != 0 {
+		if err := s.runMerges(ctx, clusterMap, state, planMoveMerges(clusterMap, state, s.Self.Group)); err != nil {
+			return err
+		}
+		if err := s.completeMerge(ctx, mark); err != nil {
+			return err
+		}
 	}
+	s.Logger.Info("merged the records for a suspension", "phase", state.Phase, "ranges", len(ranges))
+	return nil
+}
+
+func (s *Service) completeMerge(ctx context.Context, mark suspension.MergeMark) error {
 	if err := s.syncStorage(ctx); err != nil {
 		return err
 	}
 	s.Suspensions.MarkMerged(mark)
-	s.Logger.Info("merged the records for a suspension", "phase", state.Phase, "ranges", len(ranges))
 	return nil
+}
+
+// planMoveMerges returns a merge for each partner that group has among the present or previous groups of a moving key
+// range, in the order of the key ranges. A removed partner never recovers, and needs none.
+func planMoveMerges(clusterMap *placement.Map, state *suspension.State, group placement.GroupID) (merges []rangeMerge) {
+	for index := range placement.RangeIndex(len(clusterMap.Ranges)) {
+		if _, isMoving := clusterMap.FindMove(index); !isMoving {
+			continue
+		}
+		var partners []placement.GroupID
+		for _, primaries := range clusterMap.ListVotingGroups(index) {
+			partner, hasPartner := findPartner(clusterMap, state, primaries, group)
+			if hasPartner && !clusterMap.IsRemoved(partner) && !slices.Contains(partners, partner) {
+				partners = append(partners, partner)
+			}
+		}
+		if len(partners) > 0 {
+			merges = append(merges, rangeMerge{index: index, donors: partners, neededCount: len(partners)})
+		}
+	}
+	return merges
 }
 
 // rangeMerge is complete once neededCount of donors are merged.
@@ -175,7 +220,8 @@ type rangeMerge struct {
 	neededCount int
 }
 
-// planRangeMerge returns the merge of a key range by group in an active or merging state.
+// planRangeMerge returns the merge of a key range by group in an active or merging state. In the former,
+// [planMoveMerges] has the key ranges that are moving.
 //
 // Invariant: a returning group and its donors have each write of a pair. One group that is not suspended has them
 // all, and so do any 3 groups.
@@ -183,11 +229,12 @@ func planRangeMerge(
 	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, group placement.GroupID,
 ) (merge rangeMerge, isNeeded bool) {
 	if state.Phase == suspension.PhaseActive {
-		partner, hasPartner := findPartner(clusterMap, state, index, group)
+		partner, hasPartner := findPartner(clusterMap, state, clusterMap.Ranges[index], group)
 		if merge = (rangeMerge{index: index, neededCount: 1}); hasPartner && !clusterMap.IsRemoved(partner) {
 			merge.donors = []placement.GroupID{partner}
 		}
-		return merge, hasPartner
+		_, isMoving := clusterMap.FindMove(index)
+		return merge, hasPartner && !isMoving
 	}
 	primaries := clusterMap.Ranges[index]
 	if !slices.Contains(primaries[:], group) {
@@ -240,7 +287,10 @@ func (s *Service) pullFencedVoters(
 ) bool {
 	var joinVersion uint64
 	for _, index := range source.ranges {
-		joinVersion = max(joinVersion, getJoinVersion(clusterMap, index, source.group))
+		// The target of a move inherits anew after a recovery, so its partner need not wait for the inheritance.
+		if !isMovingTo(clusterMap, index, source.group) {
+			joinVersion = max(joinVersion, getJoinVersion(clusterMap, index, source.group))
+		}
 	}
 	isFenced := func(status DonorStatus) bool {
 		return status.IsReady && status.InheritedVersion >= joinVersion && status.Suspension.State.Term == state.Term

@@ -113,7 +113,7 @@ func TestPartnerRestoresAGroupOnlyAfterItsMergeInTheActiveTerm(t *testing.T) {
 			Register: suspension.Register{State: *testCase.state},
 			Merged:   suspension.MergeMark{Term: testCase.mergedTerm},
 		}
-		actual := isRestoredByPartner(clusterMap, testCase.state, 0, 2, createGroupEvidence(testCase.groups, replica))
+		actual := isRestoredByPartner(clusterMap, testCase.state, 0, clusterMap.Ranges[0], 2, createGroupEvidence(testCase.groups, replica))
 		require.Equal(t, testCase.expected, actual, testCase.name)
 	}
 }
@@ -128,7 +128,7 @@ func TestPartnerRestoresNoKeyRangeThatWasMovingDuringItsMerge(t *testing.T) {
 		evidence := createGroupEvidence("--rccc", suspension.Replica{
 			Register: suspension.Register{State: *active}, Merged: createMergeMark(mergedMap, active),
 		})
-		require.Equal(t, expected, isRestoredByPartner(finished, active, 0, 2, evidence), mergedMap.Version)
+		require.Equal(t, expected, isRestoredByPartner(finished, active, 0, finished.Ranges[0], 2, evidence), mergedMap.Version)
 	}
 }
 
@@ -215,12 +215,71 @@ func TestRecoveryWaitsBesideTwoGroupsWithFullDisks(t *testing.T) {
 	knownbugtest.ExpectSymptom(t, "restarted-sites-wait-for-a-down-site", !gap.IsZero(), "beside 3 current groups, the gap is %+v", gap)
 }
 
-func TestRestartInAFailoverWaitsWhileAKeyRangeMoves(t *testing.T) {
+func TestGroupRecoversInAFailoverWhileAKeyRangeMoves(t *testing.T) {
+	testCases := []struct {
+		name, groups           string
+		stripe                 int
+		source, target, self   placement.GroupID
+		isInherited, isAllowed bool
+	}{
+		{"partner of source and target", "--wccc", 3, 3, 4, 2, false, true},
+		{"source", "--cwcc", 3, 3, 4, 3, false, true},
+		{"target", "--ccwc", 3, 3, 4, 4, false, true},
+		{"absent source", "--r-cc", 3, 3, 4, 2, true, false},
+		{"absent target", "--rc-c", 3, 3, 4, 2, true, false},
+		{"suspended source", "--rccc", 0, 0, 4, 2, true, true},
+		{"suspended source, and a target that may have lost votes", "--rccc", 0, 0, 4, 2, false, false},
+		{"suspended target", "--rccc", 0, 4, 0, 2, false, true},
+	}
+	for _, testCase := range testCases {
+		initial, active := newSuspensionFixture(t)
+		initial.Ranges = initial.Ranges[:1]
+		initial.Ranges[0][testCase.stripe] = testCase.source
+		moving := initial.CreateSuccessor()
+		moving.StartMove(0, testCase.stripe, testCase.target)
+		service := New(Options{Replica: newTestService(t).Replica, Map: placement.NewLiveMap(moving), Self: placement.NodeID{Group: testCase.self}})
+		mark := createMergeMark(moving, active)
+		for _, mark.MoveMapVersion = range []uint64{moving.Version, 0} {
+			evidence := createGroupEvidence(testCase.groups, suspension.Replica{Register: suspension.Register{State: *active}, Merged: mark})
+			for member := range placement.GroupSize {
+				if testCase.isInherited {
+					evidence[testCase.target].statuses[member].InheritedVersion = moving.Version
+				}
+			}
+			gap, err := service.findGap(moving, active, evidence)
+			require.NoError(t, err)
+			require.Equal(t, testCase.isAllowed && mark.MoveMapVersion != 0, gap.IsZero(), "%s with %+v", testCase.name, mark)
+		}
+	}
+}
+
+func TestGroupMergesItsPartnersOfBothSetsOfAMove(t *testing.T) {
 	initial, active := newSuspensionFixture(t)
 	moving := initial.CreateSuccessor()
 	moving.StartMove(0, 3, 4)
-	replica := suspension.Replica{Register: suspension.Register{State: *active}, Merged: createMergeMark(moving, active)}
-	isRestored := isRestoredByPartner(moving, active, 0, 2, createGroupEvidence("--rccc", replica))
-	knownbugtest.ExpectSymptom(t, "site-restart-in-failover-during-move-blocks", !isRestored,
-		"beside a current source and target, isRestoredByPartner returned %t", isRestored)
+	for group, expected := range map[placement.GroupID][]placement.GroupID{2: {3, 4}, 3: {2}, 4: {2}} {
+		merges := planMoveMerges(moving, active, group)
+		require.Len(t, merges, 1)
+		require.ElementsMatch(t, expected, merges[0].donors)
+		require.Equal(t, len(expected), merges[0].neededCount)
+	}
+	require.Empty(t, planMoveMerges(moving, active, 0))
+}
+
+// A write can be on the groups 0, 2 and 4. The target 4 may have lost it, and group 2 may have been rolled back.
+func TestRecoveryCountsATargetOnlyAsAnHeirOrASubstitute(t *testing.T) {
+	initial, _ := newSuspensionFixture(t)
+	moving := initial.CreateSuccessor()
+	moving.StartMove(0, 1, 4)
+	moving.SetSubstitutes(func(placement.NodeID) placement.ServingProcess { return placement.ServingProcess{Life: 1} })
+	for process, expectedGroups := range map[placement.ServingProcess][]placement.GroupID{
+		{Life: 1}: nil, {Life: 2, InheritedVersion: moving.Version}: nil, {Life: 2}: {0},
+	} {
+		evidence := createGroupEvidence("-crccc", suspension.Replica{})
+		for member := range placement.GroupSize {
+			status := &evidence[4].statuses[member]
+			status.Life, status.InheritedVersion = process.Life, process.InheritedVersion
+		}
+		require.Equal(t, expectedGroups, findRangeGap(moving, 0, moving.Ranges[0], 0, evidence).AbsentGroups, "%+v", process)
+	}
 }

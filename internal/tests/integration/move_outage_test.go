@@ -1,6 +1,8 @@
 package integration
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -126,5 +128,49 @@ func TestKeyRangeThatCannotInheritBlocksTheWritesOfItsBatch(t *testing.T) {
 		time.Sleep(10 * time.Second) // This is virtual time.
 		err := c.client.Delete(t.Context(), other.listPaths()[0])
 		knownbugtest.ExpectSymptom(t, "uninherited-batch-refuses-writes", err != nil, "Delete returned %v", err)
+	})
+}
+
+// The key ranges move within the surviving sites, out of the suspended ones, and into them. Site 1 votes in each.
+func TestSiteRestartsInAFailoverDuringMoves(t *testing.T) {
+	runFailoverCluster(t, placement.GoalRegion, func(t *testing.T, c *failoverCluster) {
+		operator, rollBackSite := c.newMapOperator(), c.copyDisks(listSiteNodes(1)...)
+		writable, leaving := c.createSecretsInSites("within", 0, 1, 4, 5), c.createSecretsInSites("leaving", 1, 2, 4, 5)
+		entering := c.createSecretsInSites("entering", 0, 1, 2, 4)
+		operator.publishChange(func(next *placement.Map) {
+			startMove := func(secrets secretSet, source, target placement.GroupID) {
+				index := next.HashPath(secrets.listPaths()[0]).GetRange()
+				next.StartMove(index, slices.Index(next.Ranges[index][:], source), target)
+			}
+			startMove(writable, 0, 2)
+			startMove(leaving, 4, 0)
+			startMove(entering, 0, 5)
+		})
+		for _, target := range []placement.GroupID{0, 2, 5} {
+			c.waitForInheritedVotes(target)
+		}
+		c.killNodes(listSitesNodes(4, 5)...)
+		c.waitForState(suspension.PhaseActive, 4, 5)
+		maps.Copy(writable, leaving)
+		writable = writable.generateNextVersions()
+		c.writeSecrets(c.client, writable)
+		waitUntil(t, "the pairs have merged the moving key ranges", func() error {
+			survey := c.surveyNodes()
+			for _, id := range c.listRunningNodes() {
+				if status := survey[id.Group][id.Member]; status == nil || status.Merged.MoveMapVersion == 0 {
+					return fmt.Errorf("node %v has not", id)
+				}
+			}
+			return nil
+		})
+
+		rollBackSite()
+		c.startNodes(listSiteNodes(1)...)
+		c.waitForPairMerges()
+		c.verifySecrets(c.client, writable)
+		c.verifySecrets(c.client, entering)
+		writable = writable.generateNextVersions()
+		c.writeSecrets(c.client, writable)
+		c.verifySecrets(c.client, writable)
 	})
 }

@@ -225,6 +225,9 @@ func (w *world) falsifySuspension(reply codec.Message) {
 			replica.Promise, replica.State.Term, replica.State.Sites = 1<<62, 1<<62, 0
 		}
 		replica.Merged = suspension.MergeMark{Term: replica.State.Term, MapVersion: w.clusterMap.Version}
+		if replica.State.Phase == suspension.PhaseActive {
+			replica.Merged.MoveMapVersion = w.clusterMap.Version
+		}
 	}
 	if !w.hasRegionGoal() {
 		return
