@@ -14,6 +14,8 @@ type Member struct {
 	State *State
 	// InheritedVersion is the map version up to which the node has the votes of the key ranges that its group joined.
 	InheritedVersion uint64
+	// InheritedRanges holds, in order, further moving key ranges whose votes the node has.
+	InheritedRanges []placement.RangeIndex
 	// Life identifies the node's process.
 	Life uint64
 }
@@ -67,13 +69,14 @@ func (c *Census) GetCaughtUp(group placement.GroupID) placement.MemberSet {
 }
 
 // selectHeirs returns the caught-up members of group that have the votes of a key range that it joined at joinVersion.
-func (c *Census) selectHeirs(group placement.GroupID, joinVersion uint64) placement.MemberSet {
+func (c *Census) selectHeirs(index placement.RangeIndex, group placement.GroupID, joinVersion uint64) placement.MemberSet {
 	members := c.GetCaughtUp(group)
 	if joinVersion == 0 {
 		return members
 	}
 	for member := range members.All() {
-		if c.groups[group].members[member].InheritedVersion < joinVersion {
+		report := &c.groups[group].members[member]
+		if _, hasRange := slices.BinarySearch(report.InheritedRanges, index); !hasRange && report.InheritedVersion < joinVersion {
 			members = members.Remove(member)
 		}
 	}
@@ -84,7 +87,7 @@ func (c *Census) selectHeirs(group placement.GroupID, joinVersion uint64) placem
 // none until it has inherited.
 func (c *Census) GetVoters(index placement.RangeIndex) (voters placement.VoterSet) {
 	for stripe, group := range c.clusterMap.Ranges[index] {
-		voters[stripe] = c.selectHeirs(group, c.clusterMap.GetJoinVersion(index, stripe))
+		voters[stripe] = c.selectHeirs(index, group, c.clusterMap.GetJoinVersion(index, stripe))
 	}
 	return voters
 }
@@ -133,7 +136,7 @@ func (c *Census) FindHolders(index placement.RangeIndex, primaries [placement.St
 		if isMovingStripe && group == move.From {
 			joinVersion = move.FromJoinVersion
 		}
-		members := c.selectHeirs(group, joinVersion)
+		members := c.selectHeirs(index, group, joinVersion)
 		// Of a target that has not inherited, only the substitutes are known to have lost no vote.
 		if isMovingStripe && group != move.From && members.Count() < CurrentMemberCount {
 			members, substituted = members|c.SelectSubstitutes(index, group), 1<<stripe

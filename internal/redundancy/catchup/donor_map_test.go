@@ -20,7 +20,8 @@ func TestDonorWithThePreviousMapIsNoDonorOfAnInheritance(t *testing.T) {
 	}
 	service.Map, service.ExchangeMap = placement.NewLiveMap(successor), func(context.Context, placement.NodeID) {}
 	inheritVotes := func() error {
-		return service.pullPreviousPrimaries(t.Context(), service.GetView(), successor, service.allRanges)
+		_, err := service.pullPreviousPrimaries(t.Context(), service.GetView(), successor, service.allRanges)
+		return err
 	}
 	require.ErrorContains(t, inheritVotes(), "too few members")
 	require.True(t, c.liveMap.Install(successor))

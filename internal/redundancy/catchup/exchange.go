@@ -69,6 +69,7 @@ func (s *Service) HandleCompare(ctx context.Context, requester placement.NodeID,
 		MapVersion: installed.Version, MapFingerprint: installed.GetFingerprint(), InheritedVersion: s.Replica.GetInheritedVersion(),
 		Suspension: *s.Suspensions.GetReplica(), // It follows the readiness, because a catch-up raises it.
 		Disk:       s.getDiskState(), InitialCommitHash: s.counter.initialCommitHash,
+		HasPartialInheritance: s.partialVersion.Load() > s.Replica.GetInheritedVersion(),
 	}}
 	if requester.Group == s.Self.Group {
 		view, recovered := s.GetView(), s.recoveredView.Load()

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -93,7 +94,8 @@ func (s *Service) NeedsInheritance() bool {
 
 // AttemptInheritance makes one attempt to inherit the votes of the key ranges that the
 // group joined. It merges sourceCount members that have them. If there are fewer and mayUseOtherGroups is
-// true, it merges the previous primary groups. Calls must not be concurrent.
+// true, it merges the previous primary groups. It also does so if sourceCount members could inherit only some of the key
+// ranges, which they do not pass on. Calls must not be concurrent.
 func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool) error {
 	clusterMap, view := s.Map.Get(), s.GetView()
 	ranges, joinVersion := s.listJoinedRanges(clusterMap, s.Replica.GetInheritedVersion())
@@ -103,10 +105,12 @@ func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool
 	isDonor := func(status DonorStatus) bool {
 		return status.IsReady && status.InheritedVersion > s.Replica.GetInheritedVersion()
 	}
-	var donors placement.MemberSet
+	var donors, partialHeirs placement.MemberSet
 	for member := range view.Members.Remove(s.Self.Member).All() {
 		if status, err := s.pullStatus(ctx, s.getMember(member)); err == nil && isDonor(status) {
 			donors = donors.Add(member)
+		} else if err == nil && status.HasPartialInheritance {
+			partialHeirs = partialHeirs.Add(member)
 		}
 	}
 	if donors.Count() < sourceCount {
@@ -125,33 +129,46 @@ func (s *Service) AttemptInheritance(ctx context.Context, mayUseOtherGroups bool
 			return nil
 		}
 	}
-	if !mayUseOtherGroups {
+	if !mayUseOtherGroups && partialHeirs.Count() < sourceCount {
 		return nil
 	}
 	ranges, _ = s.listJoinedRanges(clusterMap, s.Replica.GetInheritedVersion())
-	if err := s.pullPreviousPrimaries(ctx, view, clusterMap, ranges); err != nil {
-		return err
+	inherited, pullError := s.pullPreviousPrimaries(ctx, view, clusterMap, ranges)
+	if pullError != nil && len(inherited) == 0 {
+		return pullError
 	}
-	return s.completeInheritance(ctx, clusterMap.Version)
-}
-
-func (s *Service) completeInheritance(ctx context.Context, version uint64) error {
 	if err := s.syncStorage(ctx); err != nil {
 		return err
 	}
-	s.markInherited(version)
+	if pullError != nil {
+		s.markRangesInherited(clusterMap, inherited)
+		return pullError
+	}
+	s.markInherited(clusterMap.Version)
 	return nil
 }
 
-// pullPreviousPrimaries merges a donor quorum of the previous primary groups of each of ranges.
-func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, clusterMap *placement.Map, ranges []placement.RangeIndex) error {
+func (s *Service) markRangesInherited(clusterMap *placement.Map, ranges []placement.RangeIndex) {
+	s.inheritanceMutex.Lock()
+	defer s.inheritanceMutex.Unlock()
+	for _, index := range ranges {
+		s.Replica.MarkRangeInherited(index, getJoinVersion(clusterMap, index, s.Self.Group))
+	}
+	s.partialVersion.Store(clusterMap.Version)
+}
+
+// pullPreviousPrimaries merges the previous primary groups of ranges. It returns the key ranges that had a donor quorum,
+// and an error unless all had one.
+func (s *Service) pullPreviousPrimaries(
+	ctx context.Context, view *View, clusterMap *placement.Map, ranges []placement.RangeIndex,
+) (inherited []placement.RangeIndex, firstError error) {
 	shared := make([][]placement.RangeIndex, len(clusterMap.Groups))
 	for _, index := range ranges {
 		if !isMovingTo(clusterMap, index, s.Self.Group) {
 			// A group that lost its disks can have recovered under a map without the range.
 			// The other members merge those that recover it.
 			_ = s.requestRecovery(ctx, view) // The next attempt repeats it.
-			return fmt.Errorf("the move of key range %d has finished, and too few members that have its votes answer", index)
+			return nil, fmt.Errorf("the move of key range %d has finished, and too few members that have its votes answer", index)
 		}
 		for _, group := range clusterMap.GetPreviousPrimaries(index) {
 			shared[group] = append(shared[group], index)
@@ -168,20 +185,32 @@ func (s *Service) pullPreviousPrimaries(ctx context.Context, view *View, cluster
 	// and caught up from nodes that had not installed it yet.
 	s.RunAll(len(donors), func(index int) { s.removeRestartedDonors(ctx, placement.GroupID(index), &donors[index]) })
 	for _, index := range ranges {
-		var voters placement.VoterSet
-		previous := clusterMap.GetPreviousPrimaries(index)
-		for stripe, group := range previous {
-			voters[stripe] = donors[group].merged
+		if err := s.checkInheritance(clusterMap, state, index, donors); err != nil {
+			firstError = cmp.Or(firstError, err)
+		} else {
+			inherited = append(inherited, index)
 		}
-		if s.isInheritedFromPair(clusterMap, state, index, donors) {
-			continue
-		}
-		if !placement.IsDonorQuorum(voters, clusterMap.SelectRemovedStripes(previous)) {
-			return fmt.Errorf("too few members of the previous primary groups %v of key range %d answer", previous, index)
-		}
-		if partner, isMissing := findMissingPartner(clusterMap, state, index, voters); isMissing {
-			return fmt.Errorf("too few members of group %d answer, which may alone have a write of key range %d", partner, index)
-		}
+	}
+	return inherited, firstError
+}
+
+// checkInheritance returns an error unless donors have each vote that has counted in a key range.
+func (s *Service) checkInheritance(
+	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, donors []groupEvidence,
+) error {
+	if s.isInheritedFromPair(clusterMap, state, index, donors) {
+		return nil
+	}
+	var voters placement.VoterSet
+	previous := clusterMap.GetPreviousPrimaries(index)
+	for stripe, group := range previous {
+		voters[stripe] = donors[group].merged
+	}
+	if !placement.IsDonorQuorum(voters, clusterMap.SelectRemovedStripes(previous)) {
+		return fmt.Errorf("too few members of the previous primary groups %v of key range %d answer", previous, index)
+	}
+	if partner, isMissing := findMissingPartner(clusterMap, state, index, voters); isMissing {
+		return fmt.Errorf("too few members of group %d answer, which may alone have a write of key range %d", partner, index)
 	}
 	return nil
 }

@@ -68,6 +68,8 @@ type DonorStatus struct {
 	// MapVersion is the version of a cluster map that the donor had installed, durably,
 	// before it compared. InheritedVersion is its [replica.Replica.GetInheritedVersion].
 	MapVersion, InheritedVersion uint64
+	// HasPartialInheritance is true if the donor has inherited single key ranges, because others lack donors.
+	HasPartialInheritance bool
 	// MapFingerprint distinguishes the maps of MapVersion.
 	MapFingerprint uint64
 	// HasRecoveredGroup is true if the donor has merged the other primary groups
@@ -117,6 +119,7 @@ func (m *CompareReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.MapVersion)
 	codec.Uint(c, &m.MapFingerprint)
 	codec.Uint(c, &m.InheritedVersion)
+	c.Bool(&m.HasPartialInheritance)
 	m.Suspension.Code(c)
 	m.Disk.Code(c)
 	codec.Uint(c, &m.InitialCommitHash)

@@ -236,7 +236,8 @@ func TestDonorLivesAreConfirmedAfterThePullsFromAllGroups(t *testing.T) {
 		"inheritance": func(s *Service) error {
 			clusterMap := s.Map.Get().CreateSuccessor()
 			clusterMap.StartMove(0, slices.Index(clusterMap.Ranges[0][:], 0), 0)
-			return s.pullPreviousPrimaries(t.Context(), s.GetView(), clusterMap, s.allRanges)
+			_, err := s.pullPreviousPrimaries(t.Context(), s.GetView(), clusterMap, s.allRanges)
+			return err
 		},
 	} {
 		c, hasRestarted := newTestCluster(t), false
@@ -262,7 +263,9 @@ func TestRemovedGroupIsNoDonorOfAnInheritance(t *testing.T) {
 	for _, node := range listGroupNodes(0) {
 		c.services[node].Replica.MarkInherited(clusterMap.Version)
 	}
-	require.NoError(t, service.pullPreviousPrimaries(t.Context(), service.GetView(), clusterMap, service.allRanges))
+	_, err := service.pullPreviousPrimaries(t.Context(), service.GetView(), clusterMap, service.allRanges)
+	require.NoError(t, err)
 	c.stopNodes(listGroupNodes(1))
-	require.ErrorContains(t, service.pullPreviousPrimaries(t.Context(), service.GetView(), clusterMap, service.allRanges), "too few members")
+	_, err = service.pullPreviousPrimaries(t.Context(), service.GetView(), clusterMap, service.allRanges)
+	require.ErrorContains(t, err, "too few members")
 }

@@ -102,6 +102,8 @@ type Service struct {
 	inheritedVersions [placement.GroupSize]uint64
 	generationReports generationReports
 	witnessRotation   atomic.Uint64
+	// partialVersion is the map version under which the node has last inherited single key ranges.
+	partialVersion atomic.Uint64
 	// inheritanceMutex serializes [replica.Replica.MarkInherited].
 	inheritanceMutex sync.Mutex
 	// isRecoveryRequested is set by a member that lacks 7 caught-up donors.

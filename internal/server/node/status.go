@@ -34,6 +34,7 @@ func (n *node) getStatus() *status.Node {
 	installed := n.clusterMap.Get()
 	report.MapVersion, report.MapFingerprint = installed.Version, installed.GetFingerprint()
 	report.InheritedVersion, report.Life = n.replica.GetInheritedVersion(), n.replica.Life
+	report.InheritedRanges = n.replica.ListInheritedRanges(installed)
 	report.LogBacklogBytes = uint64(n.shippedLog.GetBacklogBytes())
 	logError := n.messageLog.CheckHealth()
 	report.IsDiskFull = disk.IsDiskFull || diskio.IsSpaceError(logError)

@@ -99,7 +99,11 @@ func (r *Report) GetMember(id placement.NodeID) *suspension.Member {
 	if node == nil || !node.IsCaughtUp {
 		return nil
 	}
-	return &suspension.Member{State: &node.Suspension.State, InheritedVersion: node.InheritedVersion, Life: node.Life}
+	member := &suspension.Member{State: &node.Suspension.State, InheritedVersion: node.InheritedVersion, Life: node.Life}
+	if node.MapVersion == r.MapVersion {
+		member.InheritedRanges = node.InheritedRanges
+	}
+	return member
 }
 
 // evaluatePair returns the availability of the write quorum of a key range with two suspended groups.

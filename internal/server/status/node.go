@@ -120,6 +120,8 @@ type Node struct {
 	// InheritedVersion and Life are those of [suspension.Member].
 	InheritedVersion uint64 `json:"-"`
 	Life             uint64 `json:"-"`
+	// InheritedRanges is that of [suspension.Member], under the map with MapVersion.
+	InheritedRanges []placement.RangeIndex `json:"-"`
 	// RecoveryGap is what blocks the node's recovery of its group.
 	RecoveryGap catchup.EvidenceGap `json:"recovery_gap,omitzero"`
 	// Epoch, Members and KeyFingerprint are zero between epochs.
@@ -181,6 +183,7 @@ func (n *Node) Code(c *codec.Codec) {
 	codec.List(c, &n.ClientCertificates, (*Certificate).Code)
 	c.Require(len(n.ClientCertificates) <= MaxClientCertificateCount)
 	codec.Uint(c, &n.MaxLostGroupCount)
+	codec.List(c, &n.InheritedRanges, func(index *placement.RangeIndex, c *codec.Codec) { codec.Index(c, index, placement.RangeCount) })
 	codec.List(c, &n.Handoffs, (*Handoff).Code)
 	for _, field := range append(n.listFields(), &n.RecordCount, &n.ItemCount, &n.LiveBytes, &n.DiskBytes, &n.SyncCount,
 		&n.SyncMicroseconds, &n.WorkerCount, &n.MapVersion, &n.MapFingerprint, &n.LostStripeCount,

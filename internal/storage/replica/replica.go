@@ -122,6 +122,8 @@ type Replica struct {
 // keyRange guards the records of one key range.
 type keyRange struct {
 	mutex sync.Mutex
+	// inheritedVersion is the join version of the last [Replica.MarkRangeInherited].
+	inheritedVersion atomic.Uint64
 	// digests is nil if the range has no record.
 	digests *rangeDigests
 	// summary is nil until it first differs from zero.

@@ -19,11 +19,16 @@ func (r *Replica) getRole(clusterMap *placement.Map, index placement.RangeIndex)
 		role.IsJoining = stripe >= 0
 		return role, false
 	}
-	role.IsJoining = stripe >= 0 && clusterMap.GetJoinVersion(index, stripe) > r.inheritedVersion.Load()
+	role.IsJoining = stripe >= 0 && r.needsInheritance(index, clusterMap.GetJoinVersion(index, stripe))
 	if r.GetSuspension != nil {
 		role.Suspension = r.GetSuspension().CreateRangeReport(clusterMap, r.Self.Group, index)
 	}
 	return role, stripe >= 0 && !role.IsJoining
+}
+
+// needsInheritance reports whether the node lacks the votes of a key range that its group joined at joinVersion.
+func (r *Replica) needsInheritance(index placement.RangeIndex, joinVersion uint64) bool {
+	return joinVersion > r.ranges[index].inheritedVersion.Load() && joinVersion > r.inheritedVersion.Load()
 }
 
 // getReadRole returns the role in which the node reports record, that of key, to a reader.
@@ -72,12 +77,31 @@ func (r *Replica) MarkInherited(version uint64) {
 	clusterMap, previous := r.Map.Get(), r.inheritedVersion.Load()
 	for index, primaries := range clusterMap.Ranges {
 		for stripe, group := range primaries {
-			if group == r.Self.Group && clusterMap.GetJoinVersion(placement.RangeIndex(index), stripe) > previous {
+			if group == r.Self.Group && r.needsInheritance(placement.RangeIndex(index), clusterMap.GetJoinVersion(placement.RangeIndex(index), stripe)) {
 				r.ranges[index].discardVotes()
 			}
 		}
 	}
 	r.inheritedVersion.Store(max(previous, version))
+}
+
+// MarkRangeInherited is [Replica.MarkInherited] for one key range that the group joined at joinVersion. It does not
+// raise [Replica.GetInheritedVersion], so no other node relies on this one for the inheritance.
+func (r *Replica) MarkRangeInherited(index placement.RangeIndex, joinVersion uint64) {
+	if r.needsInheritance(index, joinVersion) {
+		r.ranges[index].discardVotes()
+		r.ranges[index].inheritedVersion.Store(joinVersion)
+	}
+}
+
+// ListInheritedRanges returns, in order, the moving key ranges of clusterMap that [Replica.MarkRangeInherited] has marked.
+func (r *Replica) ListInheritedRanges(clusterMap *placement.Map) (ranges []placement.RangeIndex) {
+	for _, move := range clusterMap.Moves {
+		if r.ranges[move.Range].inheritedVersion.Load() >= clusterMap.GetJoinVersion(move.Range, int(move.Stripe)) {
+			ranges = append(ranges, move.Range)
+		}
+	}
+	return ranges
 }
 
 // DiscardVotes keeps the accepted proposals of ranges, but not as votes.

@@ -14,7 +14,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // moveOtherStripe starts a move in each key range of secrets, of a stripe outside the sites 4 and 5, to a site without one.
@@ -114,7 +113,7 @@ func TestRestartedProcessesAreNoSubstitutes(t *testing.T) {
 }
 
 // The blocked key ranges have two groups in the region, and the other has three previous groups outside it.
-func TestKeyRangeThatCannotInheritBlocksTheWritesOfItsBatch(t *testing.T) {
+func TestKeyRangeThatCannotInheritBlocksNoOtherOfItsBatch(t *testing.T) {
 	runFailoverCluster(t, placement.GoalSite, func(t *testing.T, c *failoverCluster) {
 		operator := c.newMapOperator()
 		blocked, other := c.createSecretsInSites("blocked", 0, 1, 4, 5), c.createSecretsInSites("other", 0, 1, 2, 4)
@@ -126,8 +125,21 @@ func TestKeyRangeThatCannotInheritBlocksTheWritesOfItsBatch(t *testing.T) {
 			}
 		})
 		time.Sleep(10 * time.Second) // This is virtual time.
-		err := c.client.Delete(t.Context(), other.listPaths()[0])
-		knownbugtest.ExpectSymptom(t, "uninherited-batch-refuses-writes", err != nil, "Delete returned %v", err)
+		census := suspension.NewCensus(c.clusterMap, c.getReport().GetMember)
+		for path, expectedCount := range map[string]int{other.listPaths()[0]: placement.GroupSize, blocked.listPaths()[0]: 0} {
+			index := c.clusterMap.HashPath(path).GetRange()
+			move, _ := c.clusterMap.FindMove(index)
+			require.Equal(t, expectedCount, census.GetVoters(index)[move.Stripe].Count(), path)
+		}
+		c.writeOnce(c.client, secretSet{other.listPaths()[0]: nil})
+		other[other.listPaths()[0]] = nil
+		c.verifySecrets(c.client, other)
+		c.verifyRefusal(c.client, blocked.listPaths()[0])
+
+		c.startNodes(listSitesNodes(4, 5)...)
+		c.waitForInheritedVotes(3)
+		c.verifySecrets(c.client, other)
+		c.verifySecrets(c.client, blocked)
 	})
 }
 
