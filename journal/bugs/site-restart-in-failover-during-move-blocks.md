@@ -23,4 +23,4 @@ My first rule had an exception for a target that had not inherited. Its reason a
 
 **What remains.** A group whose partner is a removed source waits for the region, as it does for any removed partner. A target that restarts in a failover recovers, but does not inherit again until 3 previous groups answer.
 
-**Tests.** `integration.TestSiteRestartsInAFailoverDuringMoves`, `catchup.TestGroupRecoversInAFailoverWhileAKeyRangeMoves`, and the model, with up to 698,477 states in 5 configurations. The tester's script passed in each of 3 runs that reached the fault. In 3 others its set-up timed out. I examined two: `rebalance` had finished without printing the phase that the script awaits.
+**Tests.** `integration.TestSiteRestartsInAFailoverDuringMoves`, `catchup.TestGroupRecoversInAFailoverWhileAKeyRangeMoves`, and the model, with up to 698,477 states in 5 configurations. The tester's script passed in each of 3 runs that reached the fault. In 3 others its set-up timed out. I examined two: `rebalance` had finished without printing the phase that the script awaits. With 200 secrets instead of 64, it passed 3 of 3.
