@@ -164,8 +164,8 @@ I planned to keep the proof whole by shipping the 5 logs before the wipe. In the
 |-|-|-|
 |A collector that is once behind stays behind|Above|[Fixed](bugs/paced-rounds-read-ahead-of-uploads.md), but [not measured at this size](bugs/audit-unproved-at-full-size.md)|
 |A lagging collector loses minutes of a dead node's log|Two losses 225 s apart became a gap in `secrecy`|[Open](bugs/lagging-collector-loses-logs-of-dead-nodes.md). Its spread to other verdicts is [fixed](bugs/gap-of-one-collector-spreads.md)|
-|The automatic rebuild is slow|173,000 items in 510 s, in rounds of about 1,000 stripes. 770,000 stripes were left|Not measured again|
-|`rebuild` took nearly all groups for down|It grew to 15.9 GB in 36 s, rebuilt 24 items in 160 s, and reported 11.2 of 12.7 million stripes in unavailable groups. Each of its 15 parts first asked all 600 nodes for a full page. By inference, those calls timed out, which excludes a node for 200 s|Not measured again|
+|The automatic rebuild is slow|173,000 items in 510 s, in rounds of about 1,000 stripes. 770,000 stripes were left|[Changed](bugs/automatic-rebuild-is-slow-at-full-size.md), and not measured again at this size|
+|`rebuild` took nearly all groups for down|It grew to 15.9 GB in 36 s, rebuilt 24 items in 160 s, and reported 11.2 of 12.7 million stripes in unavailable groups. Each of its 15 parts first asked all 600 nodes for a full page. By inference, those calls timed out, which excludes a node for 200 s|[Changed](bugs/first-scan-window-asks-every-node.md), and not measured again at this size|
 |A drain would take 10 hours|41,500 stripes in 5 minutes, beside other jobs|[Open](bugs/bulk-jobs-unfinished-under-load.md)|
 |Refreshes hand off while a group recovers|The 5 retired holders exposed all writes of the group. Their refresh made most of 540,000 handoffs, of which the clients' puts explain 75,000. The read p99 was 229 ms meanwhile|Kept: it ends an exposure sooner|
 |Retired holders of different sites add up|Three racks in 5 minutes gave 1.8 million writes 3 of them. After the group, 2.4 million still awaited their refresh at the end, the oldest for 16 minutes|As designed; the count fell by 2,000 to 4,500 a second|
