@@ -77,7 +77,8 @@ func TestBacklogOnASmallDiskAdvancesOneWindowForEachRound(t *testing.T) {
 		f.waitUntil("frames are deferred", func() bool {
 			c.storage.pacer.mutex.Lock()
 			defer c.storage.pacer.mutex.Unlock()
-			return !c.storage.pacer.earliestDeferral.IsZero()
+			// A request records its deferral before it ends the unfinished upload, which would hold the window back.
+			return !c.storage.pacer.earliestDeferral.IsZero() && len(c.storage.pacer.unfinishedUploads) == 0
 		})
 		f.waitForItems(c, expectedCount)
 		require.True(t, c.storage.pacer.advanceWindow())
