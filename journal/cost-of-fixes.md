@@ -102,3 +102,19 @@ No difference in latency or capacity exceeds the spread of the runs. Two observa
 - With a site killed, a model tester counted 189 puts with status 503 on a build with f6cda976 and e91978c3, and 58 on one without them.
 
 Not measured: `PATCH` of metadata beside puts, restores, and the check of handoffs at full size.
+
+## Failover during moves, the collectors' cache and checks of joined nodes
+
+32ddcf31 and 5c7846ed ran alternately, with the command and the kind of guest of the previous section.
+
+|Measure|`32ddcf31`|`5c7846ed`|
+|-|-|-|
+|Read p99, quiet, ms|66.4, 51.6, 55.7|58.1, 51.1, 50.6|
+|**Read p99, in repair, ms**|**63.0, 55.7, 55.7**|**58.7, 53.7, 52.4**|
+|Write p99, in repair, ms|309, 318, 329|300, 302, 287|
+|Repair of about 26,000 items, s|8.2, 7.8, 7.3|7.4, 7.8, 7.3|
+|Closed loop, operations a second|11,838, 16,879, 15,928|15,473, 16,218, 16,647|
+|Failed requests; wrong answers|0; 0|0; 0|
+|Steal time in the rack's loss, vCPU-seconds|27, 2, 9|2, 0, 1|
+
+No cost exceeds the spread of the runs. The earlier commit had more steal time, so the table shows no gain either. The target of 52 ms is missed in all six runs. No node of this cluster has joined, so the check of joined nodes is not measured.

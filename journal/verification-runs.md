@@ -102,3 +102,7 @@ At 0281f7e6, seed 1 passed the scenarios `site` (31 checks), `unattended` (17) a
 Five virtual machines ran one site of 10 nodes each, with 20,000 secrets, 480 writes and 120 reads a second. A power loss killed the processes and dropped every unsynced write. One machine lost power and came back, with no failed request. Then all five lost power under load. After their restart the cluster was healthy in 7.2 s, unattended, and `bench --read-all --versions-file` found every secret at its last acknowledged version or a later one. With the store's fsync removed, the same test lost items and the cluster did not become healthy.
 
 At 3ca00ba, a model tester ran 50 nodes on one machine on ext4 images, and on a FUSE file system that drops unsynced sectors and directory entries. Nodes, sites and the whole cluster lost power under load. The histories of 98,451 requests in five runs had no violation, and each run ended with 16 shares of every live secret. Two of the audits were not proved: one had a false violation, and one a gap after disk faults. With fsync ignored, 181 paths became unreadable. At 4f512e8, one run on FUSE with 49,745 requests had no violation, and its audit was PROVED.
+
+## Seeds after the changes of failover, rollback and erasure
+
+5,000 new seeds ran on e1dac030: 100 from each of 10 offsets in each of the five families, from 31,000 on. One [failed](bugs/two-workers-outbid-each-other.md), with a timeout and no wrong answer.
