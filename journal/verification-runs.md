@@ -106,3 +106,7 @@ At 3ca00ba, a model tester ran 50 nodes on one machine on ext4 images, and on a 
 ## Seeds after the changes of failover, rollback and erasure
 
 5,000 new seeds ran on e1dac030: 100 from each of 10 offsets in each of the five families, from 31,000 on. One [failed](bugs/two-workers-outbid-each-other.md), with a timeout and no wrong answer.
+
+## `scripts/test` on two cores
+
+At 29be1446 it finished in 76 minutes, as root, on two cores that other work also used: 11 for the unit tests, 34 for the simulations and the clusters on virtual time, and 31 for those on real time. Only the README's count of known issues failed, which that commit had wrong.
