@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // moveOtherStripe starts a move in each key range of secrets, of a stripe outside the sites 4 and 5, to a site without one.
@@ -184,5 +186,35 @@ func TestSiteRestartsInAFailoverDuringMoves(t *testing.T) {
 		writable = writable.generateNextVersions()
 		c.writeSecrets(c.client, writable)
 		c.verifySecrets(c.client, writable)
+	})
+}
+
+func TestRestartOfATargetInAFailoverRefusesReads(t *testing.T) {
+	runFailoverCluster(t, placement.GoalRegion, func(t *testing.T, c *failoverCluster) {
+		const source, target = 0, 2
+		operator, secrets := c.newMapOperator(), c.createSecretsInSites("within", source, 1, 4, 5)
+		path := secrets.listPaths()[0]
+		operator.publishChange(func(next *placement.Map) {
+			index := next.HashPath(path).GetRange()
+			next.StartMove(index, slices.Index(next.Ranges[index][:], source), target)
+		})
+		c.waitForInheritedVotes(target)
+		c.killNodes(listSitesNodes(4, 5)...)
+		c.waitForState(suspension.PhaseActive, 4, 5)
+		secrets = secrets.generateNextVersions()
+		c.writeSecrets(c.client, secrets)
+		c.waitForPairMerges()
+		time.Sleep(10 * time.Second) // This is virtual time.
+
+		c.killNodes(listSiteNodes(target)...)
+		c.startNodes(listSiteNodes(target)...)
+		time.Sleep(30 * time.Second)
+		_, err := c.client.Get(t.Context(), path)
+		knownbugtest.ExpectSymptom(t, "target-restart-in-failover-refuses-reads", errors.Is(err, client.ErrUnavailable),
+			"the read returned %v", err)
+
+		c.startNodes(listSitesNodes(4, 5)...)
+		c.waitForInheritedVotes(target)
+		c.verifySecrets(c.client, secrets)
 	})
 }
