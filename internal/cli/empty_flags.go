@@ -14,7 +14,7 @@ import (
 const emptyValueAnnotation = "sharevault_accepts_empty_value"
 
 // octalPattern matches the padded integers whose octal value is not their decimal one.
-var integerTypePattern, octalPattern = regexp.MustCompile(`^u?int\d*$`), regexp.MustCompile(`^[-+]?0+[1-9]\d+$`)
+var integerTypePattern, octalPattern = regexp.MustCompile(`^u?int\d*$`), regexp.MustCompile(`^[-+]?0[0_]*[1-9][\d_]+$`)
 
 // acceptEmptyValue exempts the flags of command in names from [rejectEmptyFlags].
 func acceptEmptyValue(command *cobra.Command, names ...string) {

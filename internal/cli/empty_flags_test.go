@@ -47,6 +47,7 @@ func TestEmptyFlagCheckFollowsTheSyntaxOfFlags(t *testing.T) {
 func TestPaddedIntegerIsNotReadAsOctal(t *testing.T) {
 	root := newRootCommand()
 	require.ErrorContains(t, rejectEmptyFlags(root, []string{"get", "path", "--version", "010"}), "would be octal")
+	require.ErrorContains(t, rejectEmptyFlags(root, []string{"get", "path", "--version", "0_10"}), "would be octal")
 	for _, arguments := range [][]string{{"get", "path", "--version", "10"}, {"put", "path", "--cas", "0"}, {"get", "path", "--dir", "010"}} {
 		require.NoError(t, rejectEmptyFlags(root, arguments))
 	}

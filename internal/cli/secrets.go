@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -103,6 +105,7 @@ func newPutCommand() *cobra.Command {
 
 // reportPut returns no error, because every exit code but 0 and 5 says that the put has no effect.
 func reportPut(command *cobra.Command, path string, metadata client.Metadata, isJSON bool) {
+	signal.Ignore(syscall.SIGPIPE)
 	var err error
 	summary := fmt.Sprintf("stored %s, version %d", path, metadata.Version)
 	if isJSON {
