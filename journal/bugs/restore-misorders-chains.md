@@ -12,6 +12,6 @@
 
 **Cost.** Older chains are decoded once more. A path that was undeleted or lost in a wipe between two chains of format 3 is named too. Format 4 [compares revisions](restore-omits-undeleted-secret.md).
 
-**Limit.** Behind a wrong clock, the records do not show a deletion after a wipe, and those of format 3 no undelete and no change of the settings alone.
+**Limit.** Behind a wrong clock, the records do not show a deletion after a wipe, and those of format 3 no undelete and no change of the settings alone. If the cluster's own clocks are wrong, nothing orders the states before and after a wipe: the files equal those of the opposite history with right clocks. Only a refusal of every path that differs would cover both, and it would stop each restore from several chains after a wipe.
 
-**Tests.** `migrate.TestChainsOfFormat3HideNoNewerData`, `migrate.TestSharedWrongClockHidesNoNewerData`.
+**Tests.** `migrate.TestChainsOfFormat3HideNoNewerData`, `migrate.TestSharedWrongClockHidesNoNewerData`. `migrate.TestSharedWrongClockHidesADeletionAfterAWipe` is expected to fail.

@@ -3,11 +3,14 @@ package migrate
 import (
 	"context"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
@@ -50,4 +53,15 @@ func TestShardWithoutTheOtherSegmentsAcceptsAnUnmatchedSelection(t *testing.T) {
 	source := c.openSource(ChainOptions{Shard: parseShard(t, "1/2"), Selection: Selection{"typo"}})
 	_, _, _, err := runImport(t, Importer{Store: c}, source, Position{})
 	knownbugtest.ExpectSymptom(t, "unchecked-backup-arguments", err == nil, "the import returned %v", err)
+}
+
+func TestSharedWrongClockHidesADeletionAfterAWipe(t *testing.T) {
+	c := newMockCluster(t)
+	c.takeBackup("first", "", "a=1")
+	c.wipeDisks()
+	c.getNodeTime = func(placement.NodeID) time.Time { return time.Now().Add(-year) }
+	c.takeBackup("slow-clocks", "", "a=2", "delete a")
+	require.Empty(t, c.describeRestore(ChainOptions{}, "slow-clocks"))
+	lines := listResults(t, Importer{}, c.openSource(ChainOptions{}, "first", "slow-clocks"))
+	knownbugtest.ExpectSymptom(t, "restore-misorders-chains", slices.Equal(lines, []string{"create a"}), "results %q", lines)
 }
