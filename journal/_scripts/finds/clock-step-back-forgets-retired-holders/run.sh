@@ -1,1 +1,1 @@
-../clock-jump-renews-into-the-future/run.sh
+../../harnesses/run_scenario.sh

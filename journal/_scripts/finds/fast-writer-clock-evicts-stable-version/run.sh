@@ -1,1 +1,1 @@
-../abandoned-mount-change-overrides-later-one/run.sh
+../../harnesses/run_scenario.sh

@@ -1,1 +1,1 @@
-../../adapted/single-witness-lease-gives-second-slot/cluster.py
+../../harnesses/power-loss/cluster.py

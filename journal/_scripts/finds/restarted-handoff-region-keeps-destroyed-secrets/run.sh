@@ -1,1 +1,1 @@
-../destroy-waits-for-departure-backoff/run.sh
+../../harnesses/run_scenario.sh

@@ -1,2 +1,1 @@
-#!/bin/sh
-exec python3 -B "$(dirname "$0")/scenario.py" "$@"
+../../harnesses/run_scenario.sh

@@ -1,1 +1,1 @@
-../clock-jump-renews-into-the-future/local_cluster.py
+../../adapted/removed-site-blocks-status-forever/local_cluster.py

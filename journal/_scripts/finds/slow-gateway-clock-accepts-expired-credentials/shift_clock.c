@@ -1,1 +1,1 @@
-../early-rollback-destroys-retired-key/shift_clock.c
+../clock-jump-renews-into-the-future/shift_clock.c
