@@ -117,7 +117,7 @@ SECRET_COUNT=50000 DURATION=6s scripts/vault-comparison "$PWD/bin/sharevault" "$
 
 **Each workload misses its target.** A read costs about 380 µs of CPU time and a write 3,600. A read involves 8 nodes, while Vault answers from one cache. [Profile and roofline](read-tail.md)
 
-In a later series, the mix served 15,862, 16,467 and 17,047 a second at `a6f04212`, 5,398, 6,040 and 5,187 at `4434d3a`, and 11,120, 12,453 and 12,325 in Vault.
+In a later series, the mix served 15,862, 16,467 and 17,047 a second at `a6f04212`, 5,398, 6,040 and 5,187 at `4434d3a`, and 11,120, 12,453 and 12,325 in Vault. In that series `4434d3a` served 18,860, 22,277 and 18,574 reads, and 1,759, 2,052 and 2,058 writes, so `a6f04212` was 2.2 and 2.4 times as fast, against targets of 1.5 and 2.
 
 ### Overload
 

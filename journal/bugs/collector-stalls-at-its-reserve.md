@@ -17,7 +17,7 @@ The script has little margin: its control peaks at 10.8 of the 12.25 MiB below t
 
 **A wrong guess.** The audit's changes eee266c, 06a1d01 and d7e48af were suspected. In simultaneous runs at load averages of 230 to 420, 65e2c59, which lacks them, stalled for over 40 s, and resumed after a restart. 7eff018, which has them, passed with 1,928 KiB available at its fullest sample.
 
-**Affected disks.** By calculation, those below the sum of the reserve, one segment of each sender (2 minutes of its log, at most 16 MiB), and up to twice the state. At [the design load](../../docs/reference/audit.md#cost) that is 2 + 1.4 + 24.6 = 28 GiB, or 37 GiB if all 612 segments are full. A late log enlarges the state. The stall was seen only at 14 MiB. The senders keep what is refused.
+**Affected disks.** By calculation, those below the sum of the reserve, one segment of each sender (2 minutes of its log, at most 16 MiB), and up to twice the state. At [the design load](../../docs/benchmarks-repair.md#audit) that is 2 + 1.4 + 24.6 = 28 GiB, or 37 GiB if all 612 segments are full. A late log enlarges the state. The stall was seen only at 14 MiB. The senders keep what is refused.
 
 **Rejected on paper; none was built.**
 
