@@ -14,7 +14,7 @@ Model testers of 9494dd22 listed these leads, and had no time for them. A model 
 ||A stalled put applies an old policy|Fixed: [stalled-put-applies-old-version-limit](bugs/stalled-put-applies-old-version-limit.md)|
 ||An abandoned change of the mount overrides a later one|Fixed: [abandoned-mount-change-overrides-later-one](bugs/abandoned-mount-change-overrides-later-one.md)|
 ||Concurrent changes of several fields of the mount|Fixed: [concurrent-mount-changes-are-mixed](bugs/concurrent-mount-changes-are-mixed.md)|
-||Over 2,048 decisions in 3 s evict results|Open: [hot-path-forgets-results-early](bugs/hot-path-forgets-results-early.md)|
+||Over 2,048 decisions in 3 s evict results|Fixed: [hot-path-forgets-results-early](bugs/hot-path-forgets-results-early.md)|
 |Regions|Stripes await each other after `--lost-site`|Fixed: [lost-region-rebalance-fails-after-failover](bugs/lost-region-rebalance-fails-after-failover.md)|
 ||Removed groups in 3 sites block each term|Fixed: [lost-groups-keep-sites-suspended](bugs/lost-groups-keep-sites-suspended.md)|
 ||`node replace` misses a suspension|Fixed: [node-replace-misses-unknown-suspension](bugs/node-replace-misses-unknown-suspension.md)|

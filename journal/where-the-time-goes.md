@@ -174,3 +174,7 @@ I planned to keep the proof whole by shipping the 5 logs before the wipe. In the
 |A cold start connects all nodes|About 1,200 sockets on each|[Open](bugs/cold-start-connects-all-nodes.md)|
 
 My wrong guesses: that the pull of revoked keys caused those connections, and that the `rebalance` beside it had broken `rebuild`. On 60 nodes, a `rebuild` during a drain finds every stripe whole. The run did not repeat the closed loop, the scale-out or Zipf keys.
+
+## The question for a fifth of the size
+
+Three fixes for the fourth run are unmeasured. Does a group of full nodes rebuild its lost stripes under load, by itself and with `rebuild`? Does a collector stay within 300 s? How fast is a drain? One machine cannot hold the load beside full nodes. But these depend on the size of a group and the load of a collector, not on the number of groups. So 120 nodes with 8 million secrets and one partition suffice, on a fifth of the vCPUs.
