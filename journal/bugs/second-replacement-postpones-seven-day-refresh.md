@@ -9,3 +9,23 @@
 **Fix.** Each observer keeps up to 16 retirements of each member, in a record of its own, and reports the latest that is over 7 days old (`ExpiredAt`). A write from before that time is due. Two observers suffice for it, because replaced ones lack the history and a high value only hastens a refresh. The existing record is unchanged.
 
 **Test.** `retirement.TestObserver` ("a second replacement leaves the age of the first"), `TestTwoObserversDateAnExpiredRetirement`, and two cases of the exposure test.
+
+## The key stayed although no write needed it
+
+The script still failed after that fix, 3 of 3 times, at its last step.
+
+**Symptom.** `keys node prune` kept the first key, because "5 or more members of group 0 may have lost their disks within a day". One member had been replaced, twice.
+
+**Cause.** No command had surveyed the first replacement, so it spanned all times since 0. The fix for a wipe before the first survey counts first disks that are younger than the retirement, and so counted the creation of the group.
+
+**Fix.** That span now starts after the group's creation: 10 minutes after its oldest known disk, or at the renaming of the key's file if that is earlier. It still starts at 0 if the file has changed after the next replacement, as a copy does.
+
+|Option|Result|
+|-|-|
+|The file's change time alone|Rejected. It misses a rack that was wiped shortly before the operator replaced one member|
+|The observers' `ExpiredAt`|Rejected. It equals the latest retirement once that is 7 days old|
+|A survey in `bootstrap`|Not built. It leaves upgraded clusters and added groups as they are|
+
+**Cost.** Before a group's first survey, a wipe of all its disks looks like its creation if the key's file was renamed or copied after that wipe. That already held after one replacement, and now also holds after two.
+
+**Test.** Four cases of `keyadmin.TestDestroyRetiredKeys`, "… two replacements before the first survey". The key is destroyed in the first, which failed before, and kept in the others.

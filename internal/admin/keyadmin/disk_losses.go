@@ -1,11 +1,13 @@
 package keyadmin
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
@@ -25,6 +27,8 @@ const (
 	maxObservationDelay = register.Timestamp(10 * time.Minute / time.Microsecond)
 	// maxObserverSpread bounds the difference between the times that two members give one retirement.
 	maxObserverSpread = register.Timestamp(2 * time.Second / time.Microsecond)
+	// maxCreationSpread is the time after a group's oldest disk in which further disks count as its first ones.
+	maxCreationSpread = register.Timestamp(10 * time.Minute / time.Microsecond)
 
 	lossHistoryFile          = "disk-losses.json"
 	lossHistoryFormatVersion = 1
@@ -139,12 +143,24 @@ func (g *groupLosses) addState(member placement.MemberIndex, state *retirement.M
 	disk.CreatedAt, disk.RetiredAt, disk.ServedAt = state.DiskCreatedAt, state.RetiredAt, now
 }
 
-// getEarliestEnd returns the earliest time at which incarnation of member can have ended, or zero.
-func (g *groupLosses) getEarliestEnd(member placement.MemberIndex, incarnation placement.Incarnation) register.Timestamp {
+// getEarliestEnd returns the earliest time at which incarnation of member can have ended, or zero. renamedAt is
+// the change time of its key file, which is the only evidence if the group has lost all its disks since.
+//
+// Invariant: an end that no survey has dated spans the group's life, but not its creation. The oldest known
+// disks count as that creation only if they precede renamedAt, and renamedAt is within the span: a copy of the
+// file or a late `node sync` can have moved it.
+func (g *groupLosses) getEarliestEnd(
+	member placement.MemberIndex, incarnation placement.Incarnation, renamedAt register.Timestamp,
+) register.Timestamp {
 	for _, loss := range g.Losses {
-		if loss.Member == member && loss.Incarnation >= incarnation {
-			return loss.Earliest
+		if loss.Member != member || loss.Incarnation < incarnation {
+			continue
 		}
+		if loss.Earliest == 0 && renamedAt < loss.Latest {
+			oldest := slices.MinFunc(g.Losses, func(a, b diskLoss) int { return cmp.Compare(a.Latest, b.Latest) })
+			return min(oldest.Latest+maxCreationSpread, renamedAt)
+		}
+		return min(loss.Earliest, renamedAt)
 	}
 	return 0
 }

@@ -159,6 +159,24 @@ func TestDestroyRetiredKeys(t *testing.T) {
 			c.replaceOthers(1, -day+time.Second, 0)
 		}, "5 or more members"},
 		{"first disks just before the retirement", func(c *retiredKeyCase) { c.replaceOthers(1, 8*day+time.Minute, 0) }, ""},
+		// In these cases the key's file is renamed now, so a negative age follows the first replacement.
+		{"first disks, and two replacements before the first survey", func(c *retiredKeyCase) {
+			c.replaceOthers(1, time.Minute, time.Second)
+			c.replaceMember(0, 3, -6*day)
+		}, ""},
+		{"wiped disks between two replacements before the first survey", func(c *retiredKeyCase) {
+			c.replaceOthers(1, -time.Minute, 0)
+			c.replaceMember(0, 3, -6*day)
+		}, "5 or more members"},
+		{"wiped disks beside an older one, and two replacements before the first survey", func(c *retiredKeyCase) {
+			c.replaceMember(9, 1, time.Hour)
+			c.replaceOthers(1, time.Minute, 0)
+			c.replaceMember(0, 3, -6*day)
+		}, "5 or more members"},
+		{"the file was copied after two replacements before the first survey", func(c *retiredKeyCase) {
+			c.replaceOthers(1, 9*day, 0)
+			c.replaceMember(0, 3, 8*day)
+		}, "5 or more members"},
 		{"rollback a minute after a surveyed replacement", func(c *retiredKeyCase) {
 			c.surveyMembers()
 			c.members[0].RetiredAt = getTimeBefore(8*day - time.Minute)
