@@ -87,6 +87,37 @@ func checkWritesApplyOnce(r *record, v *verdict) {
 	v.addEvidence(countOperations(r, operation.isUndecidedWrite), "indeterminate writes")
 }
 
+// checkSettlement requires that an indeterminate put, if it is ever read, precedes each check-and-set
+// that began after the put had returned, and succeeded.
+func checkSettlement(r *record, v *verdict) {
+	readVersions, settledCount := map[int]int{}, 0
+	for _, o := range slices.Concat(r.Operations, r.VersionReads) {
+		if o.hasReturnedValue() {
+			readVersions[o.ValueID] = o.Version
+		}
+	}
+	for _, history := range groupByPath(r.Operations) {
+		for _, put := range history {
+			if !put.hasValueToWrite() || !put.isUndecidedWrite() {
+				continue
+			}
+			isSettled := false
+			for _, o := range history {
+				if o.Kind != kindCheckAndSet || o.Outcome != outcomeSuccess || o.Start <= put.End {
+					continue
+				}
+				if isSettled = true; readVersions[put.ValueID] > o.Version {
+					v.addViolation("%v became version %d after %v", put, readVersions[put.ValueID], o)
+				}
+			}
+			if isSettled {
+				settledCount++
+			}
+		}
+	}
+	v.addEvidence(settledCount, "indeterminate puts before a successful check-and-set")
+}
+
 // findLatestWrites returns the writes in history whose effect an observation from start to end may
 // show. The zero operation stands for the state before the first write.
 func findLatestWrites(history []operation, start, end time.Duration) []operation {

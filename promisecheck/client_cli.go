@@ -27,16 +27,8 @@ func (c *cluster) executeOperation(o *operation) {
 			arguments = append(arguments, "--cas", strconv.Itoa(o.ExpectedVersion))
 		}
 	}
-	if o.ShortTimeout != 0 {
-		arguments = append(arguments, "--timeout", o.ShortTimeout.String())
-	}
-	arguments = append(arguments, "--config", c.joinPath("config", fmt.Sprintf("client-%d.toml", o.Site)))
-
-	result := c.runCommand(stdin, arguments...)
-	o.Outcome, o.Message = outcomeByExitCode[result.exitCode], result.stderr
+	result := c.runOperation(o, stdin, arguments)
 	switch {
-	case o.Outcome == "":
-		o.Outcome, o.Message = outcomeUndocumented, fmt.Sprintf("exit code %d: %s", result.exitCode, result.stderr)
 	case o.Kind == kindList && o.Outcome == outcomeSuccess:
 		o.Paths = strings.Fields(string(result.stdout))
 	case o.isAcknowledgedPut() || o.hasReturnedValue():
@@ -50,4 +42,18 @@ func (c *cluster) executeOperation(o *operation) {
 			o.ValueID = identifyValue(o.Path, fields.Value)
 		}
 	}
+}
+
+// runOperation runs the command with arguments for o, and stores its outcome in o.
+func (c *cluster) runOperation(o *operation, stdin []byte, arguments []string) commandResult {
+	if o.ShortTimeout != 0 {
+		arguments = append(arguments, "--timeout", o.ShortTimeout.String())
+	}
+	arguments = append(arguments, "--config", c.joinPath("config", fmt.Sprintf("client-%d.toml", o.Site)))
+
+	result := c.runCommand(stdin, arguments...)
+	if o.Outcome, o.Message = outcomeByExitCode[result.exitCode], result.stderr; o.Outcome == "" {
+		o.Outcome, o.Message = outcomeUndocumented, fmt.Sprintf("exit code %d: %s", result.exitCode, result.stderr)
+	}
+	return result
 }

@@ -78,6 +78,9 @@ func (g *gatewayClient) sendRequest(site int, token, method, resource string, bo
 		return gatewayResponse{}, err
 	}
 	request.Header.Set("X-Vault-Token", token)
+	if method == http.MethodPatch {
+		request.Header.Set("Content-Type", "application/merge-patch+json")
+	}
 	response, err := g.client.Do(request)
 	if err != nil {
 		return gatewayResponse{}, err
@@ -115,18 +118,27 @@ func (g *gatewayClient) executeOperation(o *operation) {
 	case kindList:
 		method, resource = "LIST", "metadata/"+o.Path
 	}
+	response, isReceived := g.sendOperation(o, method, resource, body)
+	if !isReceived {
+		return
+	}
+	if err := decodeResponse(o, response); err != nil {
+		o.Outcome, o.Message = outcomeUndocumented, err.Error()
+	}
+}
+
+// sendOperation stores the status of the response in o or, if none is received, the outcome.
+func (g *gatewayClient) sendOperation(o *operation, method, resource string, body any) (_ gatewayResponse, isReceived bool) {
 	response, err := g.sendRequest(o.Site, cmp.Or(o.Token, g.token), method, "secret/"+resource, body)
 	if err != nil {
 		o.Outcome, o.Message = outcomeIndeterminate, err.Error()
 		if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 			o.Outcome = outcomeRefused
 		}
-		return
+		return response, false
 	}
 	o.Status, o.RetryAfter = response.formatStatus(), response.retryAfter
-	if err := decodeResponse(o, response); err != nil {
-		o.Outcome, o.Message = outcomeUndocumented, err.Error()
-	}
+	return response, true
 }
 
 func (r gatewayResponse) formatStatus() string {

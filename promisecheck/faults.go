@@ -157,21 +157,28 @@ func (s *scenario) pauseSite() {
 	s.restoreCluster()
 }
 
-// isolateSite keeps sending requests to the gateway of the isolated site.
-func (s *scenario) isolateSite() {
-	probeRevocation := s.createProbedToken()
+// recordIsolation keeps sending requests to the gateway of the isolated site, and leaves it isolated.
+func (s *scenario) recordIsolation() {
 	s.requireCommand("dev", "partition", formatSiteTarget(isolatedSite))
 	s.waitForMemberCount(isolatedSite, 0, "")
 	s.recordWindow(window{Name: "site isolated", Fault: faultSiteIsolated, IsolatedSite: isolatedSite}, s.holdFault)
+}
+
+func (s *scenario) isolateSite() {
+	probeRevocation := s.createProbedToken()
+	s.recordIsolation()
 	probeRevocation(func() { s.requireCommand("dev", "heal") })
 	s.waitUntilHealthy()
 }
 
-func (s *scenario) killSites() {
+func (s *scenario) killFirstSite() {
 	s.recorder.setDisabledSites(oldNodesSite)
 	s.requireCommand("dev", "kill", formatSiteTarget(oldNodesSite))
 	s.recordWindow(window{Name: "site killed", Fault: faultSiteDown}, s.holdFault)
+}
 
+func (s *scenario) killSites() {
+	s.killFirstSite()
 	s.recorder.setDisabledSites(oldNodesSite, isolatedSite)
 	s.requireCommand("dev", "kill", formatSiteTarget(isolatedSite))
 	s.recordWindow(window{Name: "two sites killed", Fault: faultTwoSitesDown}, func() {

@@ -97,6 +97,7 @@ func newFixture() *fixture {
 	for _, topic := range []probeTopic{
 		topicInput, topicTokens, topicCertificates, topicBackup, topicPlaintext, topicAudit, topicAnyEight,
 		topicExpiry, topicShipping, topicVersions, topicLogins, topicJoins, topicIncrements, topicRollback,
+		topicRestore, topicMount,
 	} {
 		f.Probes = append(f.Probes, probe{topic, "probe", "0", "0"})
 	}

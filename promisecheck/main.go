@@ -35,7 +35,7 @@ func main() {
 	flag.Float64Var(&options.rate, "rate", 230, "operations per second")
 	flag.Uint64Var(&options.seed, "seed", 1, "seed of the load")
 	goal := flag.String("survival-goal", string(goalRegion), "survival goal of the region scenario: site or region")
-	scenarioName := flag.String("scenario", "all", "the faults to apply: site, region, unattended or all")
+	scenarioName := flag.String("scenario", "all", "the faults to apply: site, region, unattended, requests or all")
 	flag.Parse()
 	options.survivalGoal = survivalGoal(*goal)
 	plans := slices.DeleteFunc(slices.Clone(scenarioPlans), func(plan scenarioPlan) bool {

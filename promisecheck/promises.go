@@ -12,6 +12,7 @@ var checkedPromises = []promise{
 	{"linearizable", "a read returns the latest acknowledged version or a concurrent one, or refuses", checkLinearizability},
 	{"values", "a read returns, unmixed, bytes that were written to its path, also during repair", checkValues},
 	{"at-most-once", "a write applies at most once, and a refused or conflicting one never", checkWritesApplyOnce},
+	{"settlement", "no indeterminate put takes effect after a later check-and-set", checkSettlement},
 	{"no-loss", "no acknowledged write is lost, and no deleted secret returns", checkFinalReads},
 	{"durable", "an acknowledged put has 4 shares in each of 4 sites; no put succeeds with 3 sites", checkDurability},
 	{"any-8", "16 nodes hold a share each, and any 8 of them recover the secret", checkAnyEightShares},
@@ -52,7 +53,7 @@ var unobservedPromises = []string{
 	"the repair budget, and delay or loss on a link, which needs root",
 	"erasure within an hour, certificate expiry and key rotation: they outlast a run",
 	"rights against a modified client, fencing of a replaced machine, draining or removing a group",
-	"the Go library, Vault's clients, PATCH, metadata deletion, paged listings, monitoring and upgrades",
+	"the Go library, Vault's clients, paged listings, monitoring and upgrades",
 	"every figure of latency, throughput, memory and scale",
 }
 
@@ -65,6 +66,7 @@ var regionPromises = append([]promise{
 	{"logins", "logins, renewals and revocations work without a region, and bind it in 30 s", checkProbes(topicLogins)},
 }, selectPromises(
 	"linearizable", "values", "at-most-once", "no-loss", "listing", "versions", "convergence", "accusations", "any-8",
+	"settlement",
 )...)
 
 var unobservedRegionPromises = []string{
@@ -87,6 +89,19 @@ var unattendedPromises = append([]promise{
 
 var unobservedUnattendedPromises = []string{
 	"the daily limit of joins, the pieces on dead disks, limits of roles and networks, and a restore by time",
+}
+
+// requestPromises come from docs/http-api.md, docs/versions.md, docs/reference/deletion.md and docs/operations/backup.md.
+var requestPromises = append([]promise{
+	{"requests", "patches, purges, settings, and reads and changes of listed versions are linearizable", checkRequests},
+	{"request-answers", "those requests are answered without a rack or a site, and at once after the load", checkRequestAnswers},
+	{"mount", "cas_required of the mount binds each gateway within 5 s", checkProbes(topicMount)},
+	{"rollback", "rollback restores a path once, and undoes no destroy, purge or later put", checkProbes(topicRollback)},
+	{"restore", "a restore in place revives no destroyed secret and no purged settings", checkProbes(topicRestore)},
+}, selectPromises("convergence", "accusations")...)
+
+var unobservedRequestPromises = []string{
+	"the version that a put keeps after a minute, the rights to versions, wrong clocks, and a restore after a wipe",
 }
 
 func selectPromises(names ...string) []promise {

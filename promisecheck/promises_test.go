@@ -44,6 +44,9 @@ var violationsByPromise = map[string]mutations{
 		"conflicting put applies":     func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 4) },
 		"one value with two versions": func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 5) },
 	},
+	"settlement": {
+		"put follows a check-and-set": func(f *fixture) { f.setResult("final hot", outcomeSuccess, 5, 5); f.VersionReads = nil },
+	},
 	"no-loss": {
 		"lost rewrite":           func(f *fixture) { f.setResult("final hot", outcomeSuccess, 2, 3) },
 		"lost secret":            func(f *fixture) { f.setResult("final static", outcomeNotFound, 0, 0) },
@@ -268,7 +271,7 @@ func requireRejections(t *testing.T, p promise, violations mutations, createFixt
 }
 
 func TestNoCheckPassesWithoutEvidence(t *testing.T) {
-	for _, p := range slices.Concat(checkedPromises, regionPromises, unattendedPromises) {
+	for _, p := range slices.Concat(checkedPromises, regionPromises, unattendedPromises, requestPromises) {
 		var v verdict
 		p.check(&record{}, &v)
 		require.NotEmpty(t, v.violations, p.name)

@@ -27,6 +27,8 @@ type record struct {
 	SurvivalGoal survivalGoal
 
 	Operations []operation
+	// Requests replace Operations in the scenario of that name.
+	Requests []request
 	// VersionReads follow the final reads. They are not in Operations, because they return replaced values.
 	VersionReads []operation
 	// RestoredReads are gets from a second cluster, which has imported the chain of backups.
@@ -103,7 +105,9 @@ type operation struct {
 
 func (o operation) hasValueToWrite() bool { return o.Kind == kindPut || o.Kind == kindCheckAndSet }
 
-func (o operation) isWrite() bool { return o.Kind != kindGet && o.Kind != kindList }
+func (o operation) isWrite() bool {
+	return o.Kind != kindGet && o.Kind != kindList && o.Kind != kindGetMetadata
+}
 
 func (o operation) isAnswered() bool {
 	return o.Outcome == outcomeSuccess || o.Outcome == outcomeNotFound || o.Outcome == outcomeConflict
@@ -240,6 +244,8 @@ const (
 	topicJoins        probeTopic = "joins"
 	topicIncrements   probeTopic = "increments"
 	topicRollback     probeTopic = "rollback"
+	topicRestore      probeTopic = "restore"
+	topicMount        probeTopic = "mount settings"
 )
 
 // A recovery is the result of `sharevault recover --all` on the stopped disks of Sites.

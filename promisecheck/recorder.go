@@ -19,6 +19,7 @@ type recorder struct {
 
 	mutex          sync.Mutex
 	operations     []operation
+	requests       []request
 	inFlight       map[*operation]bool
 	latestVersions map[string]int // Has each path that was sent a write.
 	disabledSites  []int
@@ -83,6 +84,11 @@ func (r *recorder) completeOperation(o *operation) {
 	} else {
 		r.gateways.executeOperation(o)
 	}
+	r.endOperation(o, func() { r.operations = append(r.operations, *o) })
+}
+
+// endOperation assigns o its end time, and calls appendResult under the mutex.
+func (r *recorder) endOperation(o *operation, appendResult func()) {
 	o.End = r.getElapsedTime()
 
 	r.mutex.Lock()
@@ -91,7 +97,7 @@ func (r *recorder) completeOperation(o *operation) {
 	if o.Version > r.latestVersions[o.Path] {
 		r.latestVersions[o.Path] = o.Version
 	}
-	r.operations = append(r.operations, *o)
+	appendResult()
 }
 
 func (r *recorder) hasInFlightOperation(w window) bool {

@@ -38,6 +38,7 @@ var scenarioPlans = []scenarioPlan{
 	{"site", siteCount, (*scenario).applySiteFaults, checkedPromises, unobservedPromises},
 	{"region", regionCount * sitesPerRegion, (*scenario).applyRegionFaults, regionPromises, unobservedRegionPromises},
 	{"unattended", siteCount, (*scenario).applyUnattendedFaults, unattendedPromises, unobservedUnattendedPromises},
+	{"requests", siteCount, (*scenario).applyRequestFaults, requestPromises, unobservedRequestPromises},
 }
 
 // recordScenario executes plan on a cluster in directory.
@@ -49,7 +50,7 @@ func recordScenario(parent context.Context, plan scenarioPlan, directory string,
 		cluster: s.cluster, startTime: time.Now(), inFlight: map[*operation]bool{}, latestVersions: map[string]int{},
 	}
 	plan.applyFaults(s, options)
-	s.record.Operations = s.recorder.operations
+	s.record.Operations, s.record.Requests = s.recorder.operations, s.recorder.requests
 	if ctx.Err() != nil {
 		s.record.AbortReason = context.Cause(ctx).Error()
 	}
@@ -121,12 +122,16 @@ func (s *scenario) startCluster() {
 	s.waitUntilHealthy()
 }
 
-// storeSecrets connects to the gateways, and writes the paths that precede the first fault.
-func (s *scenario) storeSecrets() {
+func (s *scenario) connectGateways() {
 	gateways, err := newGatewayClient(string(s.requireCommand("dev", "env")))
 	s.requireNoError(err)
 	s.recorder.gateways = gateways
 	s.restoreCluster()
+}
+
+// storeSecrets connects to the gateways, and writes the paths that precede the first fault.
+func (s *scenario) storeSecrets() {
+	s.connectGateways()
 	s.recorder.executeForPaths(operation{Kind: kindPut}, listPaths(staticDirectory, staticPathCount))
 	s.recorder.executeForPaths(operation{Kind: kindPut}, listPaths(warmDirectory, warmPathCount))
 	for _, kind := range []operationKind{kindPut, kindDelete, kindGet} {
