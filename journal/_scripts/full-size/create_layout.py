@@ -13,7 +13,7 @@ names = [site['name'] for site in topology['sites']]
 # The emulated network has 8 zones, so four sites share the zone of a neighbour.
 ZONES = {'west-4': 'west-1', 'west-3': 'west-2', 'central-4': 'central-1', 'east-4': 'east-1'}
 # Each node of these groups has a machine of 4 vCPUs. The other nodes of a rack share one, with 1 vCPU each.
-LARGE_GROUPS = {'central-2': range(group_count), 'east-2': [0]}
+LARGE_GROUPS = {'central-2': range(group_count if group_count > 1 else 0), 'east-2': [0]}
 MAP_SITES = ['west-1', 'central-1', 'central-2', 'east-1', 'east-2']
 COLLECTOR_SITES = ['central-1', 'east-1', 'central-2', 'east-2', 'central-3', 'east-3', 'central-4', 'east-4'][:2 * partition_count]
 
