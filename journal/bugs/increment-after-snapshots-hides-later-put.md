@@ -6,7 +6,7 @@
 
 **Cause.** Within a chain the newest link won. Only the records of other chains were checked for a later state.
 
-**Fix.** A path whose newest record has a lower revision, version or destroyed version than one in an earlier link, and no later put, is named and not restored. `--as-of` restores it. A path that was put after the return is current, because its writer has decided.
+**Fix.** A path whose newest record has a lower revision or version than one in an earlier link, or a version that this shows as erased, and no later put, is named and not restored. `--as-of` restores it. A path that was put after the return is current, because its writer has decided.
 
 **Cost.** A chain with increments is decoded once more.
 

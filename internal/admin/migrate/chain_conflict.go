@@ -81,8 +81,9 @@ func (v savedVersion) isRollbackOf(earlier savedVersion) bool {
 		// Only a path of an earlier release has none, so it precedes every wipe.
 		return v.incarnation == 0 && v.version != 0
 	}
-	// None of these falls in one history. Any change after the return raises the revision again.
-	return v.revision < earlier.revision || v.version < earlier.version || v.destroyedVersion < earlier.destroyedVersion ||
+	// In one history, neither number falls and no erased version returns. Any change after the return raises the
+	// revision again. destroyedVersion itself falls when an erased version leaves the history.
+	return v.revision < earlier.revision || v.version < earlier.version || v.version <= earlier.destroyedVersion ||
 		v.revision == earlier.revision && v.isDeleted != earlier.isDeleted
 }
 

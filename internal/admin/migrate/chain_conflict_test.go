@@ -107,6 +107,12 @@ func TestRollbackWithinAChain(t *testing.T) {
 		"path of an earlier release": {savedVersion{version: 1}, savedVersion{version: 2, revision: 1}, true},
 		"lost deletion":              {savedVersion{version: 1, revision: 2}, savedVersion{version: 1, revision: 2, isDeleted: true}, true},
 		"undelete":                   {savedVersion{version: 1, revision: 3}, savedVersion{version: 1, revision: 2, isDeleted: true}, false},
+		"expiry of an erased version": {
+			savedVersion{version: 3, revision: 4}, savedVersion{version: 3, revision: 4, destroyedVersion: 1}, false,
+		},
+		"lost destruction": {
+			savedVersion{version: 3, revision: 6}, savedVersion{version: 3, revision: 4, destroyedVersion: 3, isDeleted: true}, true,
+		},
 		"mirrored destruction": {
 			savedVersion{version: 1, revision: 2, isDeleted: true}, savedVersion{version: 1, revision: 2, destroyedVersion: 1, isDeleted: true}, false,
 		},
