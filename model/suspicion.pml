@@ -8,15 +8,19 @@
  * With STALLED, no epoch serves, and the members start with any stall times.
  *  1. Before the deadline, all honest members are in the attempt that excludes
  *     the liar at the end of one tick, so that they can form an epoch.
+ * With RESTARTS, the liar also claims restarts to any members (restarts.go). Until
+ * their first suspect, they charge their stall time to it, and then request its attempt.
  * Otherwise an epoch without the liar serves, and one honest member at a time
  * is outside it. That member may be ahead of the others.
  *  2. No member of the epoch leaves attempt 0.
  *  3. A member that was ahead is in attempt 0 after its next step.
  *
  * configuration: -DSTALLED
+ * configuration: -DSTALLED -DRESTARTS
  * configuration: -DSERVING
  * seeded-bug: RESTART_WITH_ATTEMPT -DSTALLED a member forgets its request when its attempt changes
  * seeded-bug: TIME_OUT_ALONE -DSTALLED a member counts stall time in an attempt that few have reached
+ * seeded-bug: UNCHARGED_RESTARTS -DSTALLED -DRESTARTS a restart excuses a stall at no member's expense
  * seeded-bug: SMALL_QUORUM -DSERVING the members outside an epoch suffice for an attempt
  * seeded-bug: KEEP_REQUEST -DSERVING a member that has returned keeps its request
  * seeded-bug: NEVER_FALL -DSERVING a member stays in an attempt that only it has reached
@@ -40,6 +44,7 @@
 
 byte attempt[HONEST_COUNT], request[HONEST_COUNT], stall_time[HONEST_COUNT];
 byte self, outsider = HONEST_COUNT, tick, liar_vote;
+bit sees_restarts[HONEST_COUNT];
 hidden byte other, count, highest;
 
 inline count_votes(least) {
@@ -82,8 +87,12 @@ inline step_member(is_serving) {
 		stall_time[self] = 0
 	:: !(is_serving) && request[self] <= attempt[self] && count >= ACTIVE_COUNT && attempt[self] < LAST_ATTEMPT ->
 		stall_time[self]++;
+#ifdef UNCHARGED_RESTARTS
+		stall_time[self] = (sees_restarts[self] && attempt[self] == 0 -> 0 : stall_time[self]);
+#endif
 		if
-		:: stall_time[self] >= (attempt[self] == 0 -> FIRST_TIMEOUT : TIMEOUT) -> request[self] = attempt[self] + 1
+		:: stall_time[self] >= (attempt[self] == 0 -> FIRST_TIMEOUT : TIMEOUT) ->
+			request[self] = (sees_restarts[self] && attempt[self] == 0 -> LIAR_ATTEMPT : attempt[self] + 1)
 		:: else
 		fi
 	:: else
@@ -96,8 +105,12 @@ active proctype group() {
 	for (self : 0 .. HONEST_COUNT - 1) {
 		if
 		:: stall_time[self] = 0
-		:: stall_time[self] = FIRST_TIMEOUT / 2
 		:: stall_time[self] = FIRST_TIMEOUT - 1
+#ifdef RESTARTS
+		:: sees_restarts[self] = 1
+#else
+		:: stall_time[self] = FIRST_TIMEOUT / 2
+#endif
 		fi
 	}
 	do

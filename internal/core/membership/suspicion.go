@@ -46,6 +46,15 @@ func (a attemptNumber) getSuspect() placement.MemberSet {
 
 func (a attemptNumber) getNextCycle() attemptNumber { return a - a%attemptsPerCycle + attemptsPerCycle }
 
+// getNextExclusion returns the first attempt after a that excludes member.
+func (a attemptNumber) getNextExclusion(member placement.MemberIndex) attemptNumber {
+	offset := attemptNumber(member) + 1
+	if offset <= a%attemptsPerCycle {
+		return a.getNextCycle() + offset
+	}
+	return a - a%attemptsPerCycle + offset
+}
+
 // suspicion is this member's part in the choice of the suspect. It is not durable.
 type suspicion struct {
 	attempt attemptNumber
@@ -59,6 +68,7 @@ type suspicion struct {
 	stallFraction      float64
 	stallUpdatedAt     time.Duration
 	failedAttemptCount int
+	restartTracker
 
 	// successfulOffset is the index in its cycle of the attempt that has ended a stall, or zero. The next
 	// cycle starts its exclusions there.
@@ -95,14 +105,21 @@ func (m *Machine) followAttemptVotes() {
 	}
 	m.attempt, m.attemptStartedAt, m.stallFraction = attempt, m.now, 0
 	m.suspectIncarnation = m.getSuspectIncarnation()
+	for suspect := range attempt.getSuspect().All() {
+		m.restartFractions[suspect], m.servedMembers = 0, 0
+	}
 }
 
 // updateAttemptVote runs after the component has been chosen for the current attempt.
 func (m *Machine) updateAttemptVote() {
-	elapsedFraction := float64(m.now-m.stallUpdatedAt) / float64(m.getStallTimeout())
+	saveAllowance := m.getSaveAllowance()
+	elapsedFraction := float64(m.now-m.stallUpdatedAt) / float64(m.getStallTimeout(saveAllowance))
 	m.stallUpdatedAt = m.now
+	m.recordRestarts()
 	if m.isEpochServing() {
-		m.stallFraction, m.failedAttemptCount = max(m.stallFraction-elapsedFraction/stallDecayRatio, 0), 0
+		remainder := m.stallFraction - elapsedFraction/stallDecayRatio
+		m.decayRestartFractions(max(-remainder, 0))
+		m.stallFraction, m.failedAttemptCount, m.servedMembers = max(remainder, 0), 0, m.component
 		m.reviewExclusion()
 		return
 	}
@@ -110,6 +127,9 @@ func (m *Machine) updateAttemptVote() {
 	// lead a few members through the attempts, and then make the others skip its own.
 	arrived := m.selectPeers(func(p *peer) bool { return p.heartbeat.attemptVote >= m.attempt }).Add(m.self)
 	if m.requestedAttempt > m.attempt || arrived.Count() < placement.MinActiveMemberCount {
+		return
+	}
+	if m.chargeRestarts(elapsedFraction, saveAllowance) {
 		return
 	}
 	if m.stallFraction += elapsedFraction; m.stallFraction > 1 {
@@ -153,27 +173,34 @@ func (m *Machine) isEpochServing() bool {
 	}) == 0
 }
 
-// getStallTimeout allows for the slowest disk of the component. A liar cannot raise the second highest delay,
-// or the second lowest cost, which bounds the disks of the list that honest members would choose without it.
-func (m *Machine) getStallTimeout() time.Duration {
-	delays := append(make([]time.Duration, 0, placement.GroupSize), m.delay.value)
+// getSaveAllowance bounds the time that rounds spend on the slowest disk of the component. A liar cannot raise
+// the second lowest cost, which bounds the disks of the list that honest members would choose without it.
+func (m *Machine) getSaveAllowance() time.Duration {
 	costs := append(make([]listCost, 0, placement.GroupSize), m.componentCost)
 	level := m.getSaveLevel()
 	for member := range m.selectPeers(func(*peer) bool { return true }).All() {
 		p := &m.peers[member]
-		delays, costs = append(delays, m.getDelay(p)), append(costs, p.heartbeat.componentCost)
-		if m.component.Contains(member) {
+		if costs = append(costs, p.heartbeat.componentCost); m.component.Contains(member) {
 			level = max(level, p.heartbeat.saveLevel)
 		}
+	}
+	if level == 0 {
+		return 0
+	}
+	secondLowestCost := getNthHighest(costs, max(len(costs)-1, 1))
+	return stallSaveFactor * min(level, saveLevel(secondLowestCost/2)+toleratedLevelCount).getMaxDuration()
+}
+
+// getStallTimeout grows with the second highest delay, which a liar cannot raise.
+func (m *Machine) getStallTimeout(saveAllowance time.Duration) time.Duration {
+	delays := append(make([]time.Duration, 0, placement.GroupSize), m.delay.value)
+	for member := range m.selectPeers(func(*peer) bool { return true }).All() {
+		delays = append(delays, m.getDelay(&m.peers[member]))
 	}
 	timeout := suspectStallTimeout
 	if m.attempt.getSuspect() == 0 {
 		timeout = ordinaryStallTimeout
 	}
-	timeout += stallDelayFactor * getNthHighest(delays, 2)
-	if level > 0 {
-		secondLowestCost := getNthHighest(costs, max(len(costs)-1, 1))
-		timeout += stallSaveFactor * min(level, saveLevel(secondLowestCost/2)+toleratedLevelCount).getMaxDuration()
-	}
+	timeout += stallDelayFactor*getNthHighest(delays, 2) + saveAllowance
 	return timeout << min(m.failedAttemptCount/attemptsPerCycle, maxStallTimeoutShift)
 }
