@@ -12,7 +12,7 @@ func (c internals) RunLister(ctx context.Context, list func(context.Context, *li
 	if err := c.checkRights(access.Read, ""); err != nil {
 		return err
 	}
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	if err := c.runLister(ctx, list); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)

@@ -94,7 +94,7 @@ func (c *Client) Close() error { return c.coordinator.Close() }
 // is unreachable, or when ctx ends. Calling it keeps handshakes out of the
 // latency of the first operations.
 func (c *Client) Connect(ctx context.Context) {
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	for node := range c.clusterMap.AllNodes() {
 		c.pool.Connect(node)
@@ -175,7 +175,7 @@ type splitFunc func(ring *writerkey.Ring, writeID *sharing.WriteID) (*sharing.Sp
 
 // runCommand applies a permitted command. createSplit is nil if it stores no items.
 func (c *Client) runCommand(ctx context.Context, path string, command register.Command, createSplit splitFunc) (Metadata, error) {
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	if err := c.acquireSlot(ctx, admission.ClassWrite); err != nil {
 		return Metadata{}, err
@@ -199,6 +199,8 @@ func (c *Client) runCommand(ctx context.Context, path string, command register.C
 		return Metadata{}, newConflictError(&command, &result.WriterResult)
 	case result.Status == register.StatusIndeterminate:
 		return Metadata{}, newIndeterminateError(path, &result.WriterResult)
+	case c.pool.IsRevoked():
+		return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, ErrRevoked)
 	case result.Cause != nil:
 		return Metadata{}, fmt.Errorf("%w: %w", ErrUnavailable, result.Cause)
 	default:
@@ -268,11 +270,13 @@ func (c *Client) runWriter(ctx context.Context, path string, command register.Co
 	return result
 }
 
-func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		return ctx, func() {}
+// applyDefaultTimeout returns the context of one operation, which also ends with [ErrRevoked].
+func (c *Client) applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	cancel := func() {}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
 	}
-	return context.WithTimeout(ctx, DefaultTimeout)
+	return c.watchRevocation(ctx, cancel)
 }
 
 func convertTimestamp(timestamp register.Timestamp) time.Time {

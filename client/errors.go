@@ -21,6 +21,9 @@ var (
 	// ErrOverloaded accompanies [ErrUnavailable] if the operation was refused before it
 	// started, because the cluster cannot keep up with the load.
 	ErrOverloaded = admission.ErrOverloaded
+	// ErrRevoked accompanies [ErrUnavailable] if two members of one group refuse the client's certificate
+	// as revoked. Operations succeed again once the files hold a new certificate.
+	ErrRevoked = errors.New("the client's certificate is revoked")
 	// ErrUnauthenticated accompanies [ErrUnavailable] if a read finds a value that no
 	// key in writer_key_file authenticates: a node forged it, or the file is outdated.
 	// It also accompanies the refusal of a write whose value other readers could not authenticate.

@@ -77,7 +77,7 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	if err := c.checkRights(access.Read, strings.TrimSuffix(prefix, "/")); err != nil {
 		return Page{}, err
 	}
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	if options.IsDeleted {
 		return c.listDeleted(ctx, prefix, options.After, cmp.Or(options.Limit, DefaultListLimit))

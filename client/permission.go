@@ -1,11 +1,34 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"time"
 
+	"github.com/wayward-custody/sharevault/internal/base/timing"
 	"github.com/wayward-custody/sharevault/internal/core/access"
 )
+
+// revocationCheckInterval is also the least duration of an operation that fails with [ErrRevoked], so that a
+// caller's retries do not spin.
+const revocationCheckInterval = 50 * time.Millisecond
+
+// watchRevocation returns a child of parent that ends with [ErrRevoked], and a function that ends both. It
+// costs nothing while the nodes accept the certificate.
+func (c *Client) watchRevocation(parent context.Context, cancelParent context.CancelFunc) (context.Context, context.CancelFunc) {
+	if c.pool.HasConnection() && !c.pool.IsRevoked() {
+		return parent, cancelParent
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		for timing.SleepFor(ctx, revocationCheckInterval) == nil {
+			if c.pool.IsRevoked() {
+				cancel(timing.MarkOwnCause(ErrRevoked))
+			}
+		}
+	}()
+	return ctx, func() { cancelParent(); cancel(nil) }
+}
 
 // checkPermission validates path, and refuses without a round trip what every
 // node would refuse.

@@ -112,7 +112,7 @@ func (c *Client) decodePolicy(set *signedset.Replica) Policy {
 // GetPolicy returns a policy that has every change that was acknowledged over maxAge before the call. It needs half
 // of the sites, unless the client has read the policy within maxAge.
 func (c *Client) GetPolicy(ctx context.Context, maxAge time.Duration) (Policy, error) {
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	state, err := c.getReference(ctx, time.Now().Add(-maxAge))
 	if err != nil {
@@ -161,7 +161,7 @@ func (c *Client) UpdatePolicy(ctx context.Context, change PolicyChange) error {
 		return fmt.Errorf("%w: the certificate of %v lacks the rights %v on all paths",
 			ErrPermissionDenied, peer, access.WorkerPermissions)
 	}
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	if _, err := c.getReference(ctx, time.Now()); err != nil {
 		return err

@@ -53,7 +53,7 @@ func (c *Client) runRead(
 	if err := c.checkPermission(access.Read, path); err != nil {
 		return nil, err
 	}
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	if err := c.acquireSlot(ctx, admission.ClassRead); err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ func (c *Client) SettleWrite(ctx context.Context, writeErr error) (Metadata, err
 	if !isIndeterminate || ctx.Err() != nil {
 		return Metadata{}, writeErr
 	}
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	// An unsettled write keeps its slot, and is never refused.
 	if err := c.acquireSlot(admission.WithExemption(ctx), admission.ClassWrite); err != nil {

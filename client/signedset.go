@@ -24,7 +24,7 @@ func (c internals) EraseTokenTable(ctx context.Context) error {
 }
 
 func (c internals) PlanWriterKeyEntry(ctx context.Context) (signedset.Content, error) {
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	content := signedset.Content{Key: writerKeyEntryKey}
 	state, err := c.getReference(ctx, time.Now())
@@ -58,7 +58,7 @@ func (c internals) ConfirmWriterKey(ctx context.Context) (reference *writerkey.R
 		return nil, fmt.Errorf("%w: the certificate of %v lacks the right to read and write all paths",
 			ErrPermissionDenied, peer)
 	}
-	ctx, cancel := applyDefaultTimeout(ctx)
+	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
 	state, err := c.getReference(ctx, time.Now())
 	if err != nil || state.entry == nil {

@@ -44,7 +44,7 @@ Model testers of 9494dd22 listed these leads, and had no time for them. A model 
 ||A put reveals custom metadata|Fixed: [put-reveals-custom-metadata](bugs/put-reveals-custom-metadata.md)|
 ||Canceled requests count as failures|Fixed: [canceled-requests-make-status-fail](bugs/canceled-requests-make-status-fail.md)|
 ||A suspension is "Degraded", not "At risk"|Not examined|
-||A revoked client exits with 4, not 6|Open: [revoked-client-is-told-unavailable](bugs/revoked-client-is-told-unavailable.md)|
+||A revoked client exits with 4, not 6|Fixed: [revoked-client-is-told-unavailable](bugs/revoked-client-is-told-unavailable.md)|
 |Imports|`import --overwrite` over a lost put ends with 5|Fixed: [import-over-lost-put-stays-indeterminate](bugs/import-over-lost-put-stays-indeterminate.md)|
 ||A cut-over keeps versions that Vault has removed|Fixed: [cut-over-keeps-versions-destroyed-in-vault](bugs/cut-over-keeps-versions-destroyed-in-vault.md)|
 ||A mistyped `--select` with `--shard` succeeds|Fixed: [sharded-restore-ignores-unmatched-select](bugs/sharded-restore-ignores-unmatched-select.md). Open: [unchecked-backup-arguments](bugs/unchecked-backup-arguments.md)|

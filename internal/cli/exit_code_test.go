@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"testing"
@@ -10,6 +11,11 @@ import (
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
 )
+
+func TestRevocationExitsAsDeniedUnlessAWriteMayTakeEffect(t *testing.T) {
+	require.Equal(t, exitPermissionDenied, getExitCode(errors.Join(client.ErrUnavailable, client.ErrRevoked)))
+	require.Equal(t, exitIndeterminate, getExitCode(errors.Join(client.ErrIndeterminate, client.ErrRevoked)))
+}
 
 func TestCrashDoesNotExitAsNotFound(t *testing.T) {
 	const crashVariable = "SHAREVAULT_TEST_CRASH"

@@ -93,6 +93,8 @@ func getExitCode(err error) int {
 		return exitNotFound
 	case errors.Is(err, client.ErrConflict):
 		return exitConflict
+	case errors.Is(err, client.ErrRevoked) && !errors.Is(err, client.ErrIndeterminate):
+		return exitPermissionDenied
 	case errors.Is(err, client.ErrUnavailable):
 		return exitUnavailable
 	case errors.Is(err, client.ErrIndeterminate):

@@ -20,6 +20,8 @@ const (
 	kindProgress
 	// kindCertificate replaces the sender's certificate. Either side sends it.
 	kindCertificate
+	// kindRevoked is the only frame that a server sends to a dialer whose certificate is revoked.
+	kindRevoked
 )
 
 // hasMessage reports whether frames of kind k carry a message of the caller.
@@ -70,7 +72,7 @@ func readFrame(reader io.Reader, header *[headerSize]byte, maxBodySize uint32) (
 	switch {
 	case bodySize > maxBodySize:
 		return frame{}, fmt.Errorf("frame declares %d body bytes, expected at most %d", bodySize, maxBodySize)
-	case f.kind < kindRequest || f.kind > kindCertificate || f.priority > PriorityBackground:
+	case f.kind < kindRequest || f.kind > kindRevoked || f.priority > PriorityBackground:
 		return frame{}, fmt.Errorf("frame has unknown kind %d or priority %d", f.kind, f.priority)
 	case bodySize == 0:
 		return f, nil

@@ -123,7 +123,7 @@ func TestServerClosesConnectionOnInvalidHeader(t *testing.T) {
 	binary.BigEndian.PutUint32(oversized, MaxClientBodySize+1)
 	for name, data := range map[string][]byte{
 		"oversized body":   oversized,
-		"unknown kind":     appendFrame(nil, frame{kind: kindCertificate + 1}),
+		"unknown kind":     appendFrame(nil, frame{kind: kindRevoked + 1}),
 		"unknown priority": appendFrame(nil, frame{kind: kindRequest, priority: PriorityBackground + 1}),
 		"reply":            appendFrame(nil, frame{kind: kindReply}),
 		"ping with body":   appendFrame(nil, frame{kind: kindPing, body: []byte{1}}),

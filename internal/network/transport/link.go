@@ -59,6 +59,8 @@ type link struct {
 	// wasQueried is set when a caller observes failure. It keeps the redialing active.
 	wasQueried    atomic.Bool
 	roundTripTime atomic.Int64
+	// isRevoked is true if the latest connection has ended with kindRevoked.
+	isRevoked atomic.Bool
 }
 
 func (l *link) getFailure() error {
@@ -146,6 +148,7 @@ func (l *link) maintainConnection(session *outboundSession) {
 		if l.session.Load() != session {
 			return // The session was idle.
 		}
+		l.recordRevocation(errors.Is(err, errCertificateRevoked))
 		if conn == nil {
 			l.failure.Store(new(l.newUnreachableError(err)))
 		} else if session.isEstablished {
@@ -155,6 +158,7 @@ func (l *link) maintainConnection(session *outboundSession) {
 			queriedAt = readClock()
 		}
 		if readClock()-queriedAt >= l.pool.timeouts.redialIdle {
+			l.recordRevocation(false)
 			l.resetLink()
 			return
 		}

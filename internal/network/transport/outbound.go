@@ -85,6 +85,9 @@ func (s *outboundSession) readReplies() error {
 			}
 			continue
 		}
+		if f.kind == kindRevoked {
+			return errCertificateRevoked
+		}
 		if f.kind < kindReply {
 			return fmt.Errorf("server sent a frame of kind %d, expected a reply", f.kind)
 		}
@@ -110,6 +113,8 @@ func (s *outboundSession) acceptFrame(f frame) replyCallback {
 	if !s.isEstablished {
 		s.isEstablished = true
 		s.link.failure.Store(nil)
+		s.link.pool.establishedCount.Add(1)
+		s.link.recordRevocation(false)
 	}
 	if s.link.isSuspected.Load() {
 		s.link.isSuspected.Store(false)
@@ -151,6 +156,9 @@ func (s *outboundSession) endSession(cause error) {
 		callErr = fmt.Errorf("%w: node %s: %w", ErrConnectionLost, node, cause)
 	}
 	s.calls, s.hasEnded = callTable{}, true
+	if wasEstablished {
+		s.link.pool.establishedCount.Add(-1)
+	}
 	s.closeQueuesLocked(sendErr)
 	if isIdleClose {
 		s.link.session.CompareAndSwap(s, nil)

@@ -73,6 +73,7 @@ type Pool struct {
 	monitor     monitor
 	overload    overloadEstimator
 	congestion  congestionEstimator
+	revocationTracker
 	// ctx ends when the Pool closes.
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -133,6 +133,9 @@ func (s *Server) removeSession(conn tcp.Conn, peer identity.Peer) {
 
 func (s *Server) startSession(conn tcp.Conn) {
 	secure, err := performHandshake(context.Background(), conn, true, s.credentials.GetSnapshot())
+	if err == nil && secure.peer.Role != identity.RoleNode && s.isRevoked(secure) {
+		secure.sendRevocation()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.removeHandshakeLocked(conn) || err != nil || s.isRevoked(secure) || !s.sessions.acquireUnit(secure.peer) {

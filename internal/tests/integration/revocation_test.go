@@ -17,7 +17,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/network/transport"
 	"github.com/wayward-custody/sharevault/internal/security/identity"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // waitForDisconnection waits until each of ids has closed the connection of pool.
@@ -95,10 +94,10 @@ func TestRevokedCertificateIsRefusedByEveryNode(t *testing.T) {
 	})
 }
 
-func TestRevokedClientIsToldThatTheClusterIsUnavailable(t *testing.T) {
+func TestRevokedClientIsToldOfItsRevocation(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
-		secrets, peer := c.createSecrets("app", 1, smallSecretSize), c.createRestrictedPeer("read:app")
-		settings := c.createPeerConfig(peer)
+		secrets, peer := c.createSecrets("app", 1, smallSecretSize), c.createRestrictedPeer("read+write+delete:app")
+		settings, path := c.createPeerConfig(peer), secrets.listPaths()[0]
 		certificate, err := identity.LoadCertificate(settings.TLS.CertificateFile)
 		require.NoError(t, err)
 		revoked := c.openConfiguredClient(settings)
@@ -108,9 +107,23 @@ func TestRevokedClientIsToldThatTheClusterIsUnavailable(t *testing.T) {
 		registerCleanup(t, operator.Close)
 		_, err = operator.RevokeKeys(t.Context(), revocation.GetPublicKey(certificate))
 		require.NoError(t, err)
-		time.Sleep(time.Minute) // This is virtual time.
-		_, err = revoked.Get(t.Context(), secrets.listPaths()[0])
-		require.Error(t, err)
-		knownbugtest.ExpectSymptom(t, "revoked-client-is-told-unavailable", errors.Is(err, client.ErrUnavailable), "the error is %v", err)
+		time.Sleep(3 * time.Second) // In this virtual time, the nodes close the connections.
+		operations := map[string]func(*client.Client) error{
+			"get":    func(vault *client.Client) error { _, err := vault.Get(t.Context(), path); return err },
+			"put":    func(vault *client.Client) error { _, err := vault.Put(t.Context(), path, []byte("value")); return err },
+			"delete": func(vault *client.Client) error { return vault.Delete(t.Context(), path) },
+			"list": func(vault *client.Client) error {
+				_, err := vault.List(t.Context(), client.ListOptions{Prefix: "app/"})
+				return err
+			},
+		}
+		for name, operation := range operations {
+			for _, vault := range []*client.Client{revoked, c.openConfiguredClient(settings)} {
+				startedAt := time.Now()
+				require.ErrorIs(t, operation(vault), client.ErrRevoked, name)
+				require.Less(t, time.Since(startedAt), client.DefaultTimeout/2, name)
+			}
+		}
+		c.verifySecrets(c.openConfiguredClient(c.createPeerConfig(peer)), secrets)
 	})
 }
