@@ -91,8 +91,8 @@ type cluster struct {
 	collector    *status.Collector
 	coordinator  *coordinator.Coordinator
 	interception interception
-	// listPeers is nil outside a bubble; see [tcptest.StartNetwork].
-	listPeers func(source netip.Addr) map[netip.AddrPort]bool
+	// network is nil outside a bubble.
+	network *tcptest.Network
 }
 
 // testNode is one member index. Its fields belong to the test's goroutine.
@@ -145,7 +145,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	registerCleanup(t, func() { _ = reservation.Close() })
 	c.block = block
 	if _, isInBubble := bubbleTests.Load(t); isInBubble {
-		c.listPeers = tcptest.StartNetwork(t, block.GetPrefix())
+		c.network = tcptest.StartNetwork(t, block.GetPrefix())
 	}
 	c.authority, err = identity.NewAuthority()
 	require.NoError(t, err)

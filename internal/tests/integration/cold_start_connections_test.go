@@ -14,7 +14,7 @@ func TestColdStartConnectsANodeToMostOthers(t *testing.T) {
 		nodes := c.listNodes()
 		getMaxPeerCount := func() (maxCount int) {
 			for _, id := range nodes {
-				maxCount = max(maxCount, len(c.listPeers(c.getNodeAddress(id))))
+				maxCount = max(maxCount, len(c.network.ListPeers(c.getNodeAddress(id))))
 			}
 			return maxCount
 		}

@@ -19,12 +19,15 @@ const noDescriptor = ^uintptr(0)
 type conn struct {
 	local, remote netip.AddrPort
 	peer          *conn
+	network       *Network
 
 	mutex     sync.Mutex
 	hasChange sync.Cond
 	// changeCount counts the broadcasts of hasChange.
 	changeCount uint64
-	// input holds the bytes that the peer has written. The first arrivedSize of them are readable.
+	// delayed holds the writes of the peer that wait for the delay of [Network.SetDelay], in order.
+	delayed []segment
+	// input holds the other bytes that the peer has written. The first arrivedSize of them are readable.
 	input       bytes.Buffer
 	arrivedSize int
 	// isInputEnded becomes true when the peer's close arrives, or at CloseRead.
@@ -36,9 +39,15 @@ type conn struct {
 	deadlineTimer *time.Timer
 }
 
-func newConnectionPair(source, destination netip.AddrPort) (dialed, accepted *conn) {
+// segment is one write, or the close if isLast is set.
+type segment struct {
+	data   []byte
+	isLast bool
+}
+
+func (n *Network) newConnectionPair(source, destination netip.AddrPort) (dialed, accepted *conn) {
 	dialed, accepted = &conn{local: source, remote: destination}, &conn{local: destination, remote: source}
-	dialed.peer, accepted.peer = accepted, dialed
+	dialed.peer, accepted.peer, dialed.network, accepted.network = accepted, dialed, n, n
 	dialed.hasChange.L, accepted.hasChange.L = &dialed.mutex, &accepted.mutex
 	return dialed, accepted
 }
@@ -56,6 +65,25 @@ func (c *conn) applyChange(change func()) {
 func (c *conn) receiveBytes(data []byte, isLast bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	var delay time.Duration
+	if getDelay := c.network.getDelay.Load(); getDelay != nil {
+		delay = (*getDelay)(c.remote.Addr(), c.local.Addr())
+	}
+	if delay == 0 && len(c.delayed) == 0 {
+		c.queueInputLocked(data, isLast)
+		return
+	}
+	c.delayed = append(c.delayed, segment{bytes.Clone(data), isLast})
+	// Each timer takes the oldest segment, so that neither equal deadlines nor a lower delay reorder bytes.
+	time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.queueInputLocked(c.delayed[0].data, c.delayed[0].isLast)
+		c.delayed = c.delayed[1:]
+	})
+}
+
+func (c *conn) queueInputLocked(data []byte, isLast bool) {
 	if c.isClosed {
 		return
 	}

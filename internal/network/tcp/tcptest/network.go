@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/network/tcp"
 )
 
-// DeliveryInterval is the maximum one-way delay. Bytes arrive at its multiples, so that a bubble's clock
+// DeliveryInterval is the maximum one-way delay without [Network.SetDelay]. Bytes arrive at its multiples, so that a bubble's clock
 // advances under a closed-loop load, and the receivers of one instant run in parallel.
 const DeliveryInterval = time.Millisecond
 
@@ -24,8 +25,10 @@ const (
 	firstEphemeralPort = 32768
 )
 
-type network struct {
+// Network connects the addresses of one prefix.
+type Network struct {
 	defaultSource netip.Addr
+	getDelay      atomic.Pointer[func(source, destination netip.Addr) time.Duration]
 
 	mutex     sync.Mutex
 	listeners map[netip.AddrPort]*listener
@@ -35,19 +38,25 @@ type network struct {
 }
 
 // StartNetwork keeps the connections to the addresses of prefix in memory, until the end of t.
-// Call it inside the bubble that uses them. listPeers returns the destinations of the open connections from source.
-func StartNetwork(t testing.TB, prefix netip.Prefix) (listPeers func(source netip.Addr) map[netip.AddrPort]bool) {
+// Call it inside the bubble that uses them.
+func StartNetwork(t testing.TB, prefix netip.Prefix) *Network {
 	t.Helper()
-	n := &network{defaultSource: prefix.Addr(), listeners: map[netip.AddrPort]*listener{}}
+	n := &Network{defaultSource: prefix.Addr(), listeners: map[netip.AddrPort]*listener{}}
 	unregister, isRegistered := tcp.RegisterNetwork(prefix, n)
 	if !isRegistered {
 		t.Fatalf("prefix %v already has a network", prefix)
 	}
 	t.Cleanup(unregister)
-	return n.listPeers
+	return n
 }
 
-func (n *network) listPeers(source netip.Addr) map[netip.AddrPort]bool {
+// SetDelay adds the result of getDelay to the delivery of all later bytes. It delays no dial.
+func (n *Network) SetDelay(getDelay func(source, destination netip.Addr) time.Duration) {
+	n.getDelay.Store(&getDelay)
+}
+
+// ListPeers returns the destinations of the open connections from source.
+func (n *Network) ListPeers(source netip.Addr) map[netip.AddrPort]bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	peers := map[netip.AddrPort]bool{}
@@ -61,12 +70,13 @@ func (n *network) listPeers(source netip.Addr) map[netip.AddrPort]bool {
 
 func (c *conn) hasClosed() bool { return c.checkOpen("list") != nil }
 
-func (n *network) allocatePortLocked(address netip.Addr) netip.AddrPort {
+func (n *Network) allocatePortLocked(address netip.Addr) netip.AddrPort {
 	n.portCount++
 	return netip.AddrPortFrom(address, uint16(firstEphemeralPort+n.portCount%firstEphemeralPort))
 }
 
-func (n *network) Listen(address netip.AddrPort) (net.Listener, error) {
+// Listen implements [tcp.VirtualNetwork].
+func (n *Network) Listen(address netip.AddrPort) (net.Listener, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if address.Port() == 0 {
@@ -80,7 +90,8 @@ func (n *network) Listen(address netip.AddrPort) (net.Listener, error) {
 	return l, nil
 }
 
-func (n *network) Dial(ctx context.Context, source netip.Addr, destination netip.AddrPort) (tcp.Conn, error) {
+// Dial implements [tcp.VirtualNetwork].
+func (n *Network) Dial(ctx context.Context, source netip.Addr, destination netip.AddrPort) (tcp.Conn, error) {
 	select {
 	case <-ctx.Done():
 		return nil, newOperationError("dial", destination, ctx.Err())
@@ -95,7 +106,7 @@ func (n *network) Dial(ctx context.Context, source netip.Addr, destination netip
 	if l == nil || len(l.backlog) == listenBacklog {
 		return nil, newOperationError("dial", destination, os.NewSyscallError("connect", syscall.ECONNREFUSED))
 	}
-	dialed, accepted := newConnectionPair(n.allocatePortLocked(source), destination)
+	dialed, accepted := n.newConnectionPair(n.allocatePortLocked(source), destination)
 	l.backlog <- accepted
 	n.dialed = append(n.dialed, dialed)
 	return dialed, nil
@@ -111,7 +122,7 @@ func newOperationError(operation string, address netip.AddrPort, err error) erro
 }
 
 type listener struct {
-	network *network
+	network *Network
 	address netip.AddrPort
 	// backlog is written and closed under the network's mutex.
 	backlog chan *conn
