@@ -114,7 +114,7 @@ A helper contributes only if all of these hold:
 - The helper's signed cluster map gives the stripe to the target group, or did before an unfinished move. A client that may write the path can commit any locations, so a record alone directs no item.
 - By the helper's own record, the write is a committed version, the target is the stripe's primary group, no site has two stripes, and each helper is in a group of its stripe, as the home of its slot or as a spare.
 
-A helper that lacks its share would learn it together with the target. The signer therefore uses a spare only if 6 other members confirm its slot, and a group that the map does not give the stripe, such as a handoff group, only if 4 members hold items of it. Helpers trust the order on these points and on the target's incarnation, so protect the operator's key: an operator who also controls a target and a spare can obtain the shares of that spare's stripe. A client with all rights can read them anyway.
+A helper that lacks its share would learn it together with the target. The signer therefore uses a spare only if 6 other members confirm its slot, and a group that the map does not give the stripe, such as a handoff group, only if 4 members hold items of it. Helpers trust the order on these points and on the target's incarnation, so protect the operator's key: an operator who also controls a target and a spare can obtain the shares of that spare's stripe, and [with a false record the secret](bugs/false-history-gives-site-two-stripes.md). A client with all rights can read them anyway.
 
 A target stores an item only in an active epoch, and only while its version is kept. An item whose write is superseded later is erased like any other.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model, in the manual, which stated it as a limit.
 
-**Symptom.** A false [history of sites](../../docs/reference/map-changes.md#items) from a client that may write the path lets a move give one site 8 shares. An operator who controls a target and a spare of a [rebuild](../../docs/reference/rebuild.md) obtains that spare's stripe.
+**Symptom.** A false [history of sites](../../docs/reference/map-changes.md#items) from a client that may write the path lets a move give one site 8 shares. An operator who controls a target and a spare of a [rebuild](../../docs/reference/rebuild.md) obtains the secret.
 
 **Cause.** No node knows where a writer has sent items, and a helper trusts the order about spares. [Nodes cannot falsify the history](k33-site-history.md).
 
@@ -19,4 +19,6 @@ A term is computed only for the item that its helper has, and the sum is random 
 
 It costs availability: an operator's move by a refresh waits while a new home is dead, as a rebuild does, and uses no item of a spare. `refresh.TestOperatorWithTwoNodesObtainsNoItemOfAnotherNode` and `TestOperatorMovesAStripeWithAnItemOnASpare` fail without the change. `model/relocation_claims.pml` enumerates the claims.
 
-**State.** The history and the rebuild are not fixed. [The known issues](../../docs/known-issues.md) name its test, or say why it has none.
+**Reproduced.** A client with `write` alone runs one ballot that clears the history of another's write, and the next move gives a site 8 shares (`integration.TestWriterThatErasesTheHistoryGivesASiteTwoStripes`; one run without that ballot gave it 4). The rebuild is worse than the manual said. The spare yields not only its own stripe: after a ballot that names its group for another stripe, it yields that one too (`rebuild.TestOperatorWithATargetAndASpareObtainsTheSecret`, whose fixture commits that record directly). An operator can also create a token, but that leaves access records.
+
+**State.** Neither is fixed. The rule of the refresh would bar spares from a rebuild, and so leave a secret unrebuilt whose last 8 items include one. A confirmation of the spare's slot by a second helper needs another choice of sums. Neither was built.

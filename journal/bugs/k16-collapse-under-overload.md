@@ -10,4 +10,4 @@
 
 **Callers that dial without bound** collapsed at any overload, as a review by a model found: each late answer cost a handshake, and each closed dial failed a request. [A window of handshakes](../connection-storms.md) and [windows for reads and writes](../admission-windows.md) end that where the caller has CPU time and [enough descriptors](../connection-storms.md#ignored-dials-use-up-the-callers-descriptors). `gateway.TestStandingQueueIgnoresFurtherDialsUntilItIsServed` and `admission.TestOverloadRefusesOnlyWritesAndGivesThemWhatReadsLeave` show the rules. The first of those entries lists what is still open.
 
-**A longer route.** A model tester added 300 ms to a gateway's packets at 200 requests a second ([script](../_scripts/finds/longer-route-refuses-writes/run.sh)). 285 of 380 writes of the next 6 s were refused for overload, and none later. 6e39494b refused reads too. Probably the base round trip follows the route too slowly, so that the difference counts as congestion.
+**A longer route.** A model tester added 300 ms to a gateway's packets at 200 requests a second ([script](../_scripts/finds/longer-route-refuses-writes/run.sh)). 285 of 380 writes of the next 6 s were refused for overload, and none later. 6e39494b refused reads too. Probably the base round trip follows the route too slowly, so that the difference counts as congestion. `integration.TestLongerRouteRefusesTheWritesOfAnIdleCluster` shows it on virtual time, where nothing queues: 238 of 300 puts were refused, and none of a client that connected over the longer route. It takes concurrent reads, because only a quarter of the delay of writes counts.

@@ -1,6 +1,6 @@
 # A liar stalls commands and exhausts resources (partly open)
 
-**Found.** A model reviewer found it by reading the code; see [lying-nodes.md](../lying-nodes.md). The test shows a scan that continues after a million empty pages. The exhaustion of memory and of the log disk was not reproduced.
+**Found.** A model reviewer found it by reading the code; see [lying-nodes.md](../lying-nodes.md). The test shows a scan that continues after a million empty pages. The exhaustion of memory was not reproduced.
 
 **Cause.** Nothing bounds the work that one peer causes. A scan accepts any page that advances by one position, and a node's limits on background requests and its message log are shared by all peers.
 
@@ -16,4 +16,12 @@
 
 **A false item in a return** was listed as keeping its stripe handed off until a put or a refresh. A change that requested a renewal for it was written, and dropped, because its cluster test also passed without it. Once the lies end, the deceived home refuses the genuine item, and the return uses a spare (`integration.TestHandoffEndsAfterAForgedItem`). While they continue, the liar would forge the item of each new write too.
 
-**Open.** `rebuild` and a refresh need every home of a stripe, so dropping a slow one from the windows of `rebuild` would only fail the run for honest slow disks too. The rate at which a peer adds to a message log is not limited; that was neither reproduced nor attempted. Each receipt must be logged for the audit, so a limit has to stop reading from the connection.
+**Open.** `rebuild` and a refresh need every home of a stripe, so dropping a slow one from the windows of `rebuild` would only fail the run for honest slow disks too. The rate at which a peer adds to a message log is not limited. Each receipt must be logged for the audit, so a limit has to stop reading from the connection.
+
+All three are reproduced, each by a test that is expected to fail:
+
+|Lie|Effect|Why it is not fixed|
+|-|-|-|
+|A helper's wrong terms|Each pass of `rebuild` orders the same sums for a wholly lost stripe, and stores nothing. The other 11 shares suffice once the liar is stopped|Omitting helpers in turn would weaken the check, which with 12 shares detects a whole wrong site|
+|A home refuses its delta|`refresh` fails|A gateway's renewal restores that item on a spare. An operator may not see an item|
+|Items that the receiver refuses|32,000 in one virtual second added 1.7 MB to its log, 100 times its rate under the design load. No disk was filled|See above|

@@ -27,7 +27,7 @@ const (
 // StartThrottle returns a throttle that yields to the other traffic of the cluster of opened, until stop is called.
 // limits must be valid.
 func StartThrottle(opened *coordinator.Coordinator, limits Limits) (throttle *Throttle, stop func()) {
-	return startThrottle(limits, opened.GetMap(), func(ctx context.Context, node placement.NodeID) error {
+	return StartThrottleWithProbe(limits, opened.GetMap(), func(ctx context.Context, node placement.NodeID) error {
 		if !opened.GetPool().GetPeerState(node).IsReachable {
 			return transport.ErrUnreachable
 		}
@@ -37,9 +37,11 @@ func StartThrottle(opened *coordinator.Coordinator, limits Limits) (throttle *Th
 	})
 }
 
-type probeFunc func(ctx context.Context, node placement.NodeID) error
+// ProbeFunc makes one call to node.
+type ProbeFunc func(ctx context.Context, node placement.NodeID) error
 
-func startThrottle(limits Limits, clusterMap *placement.LiveMap, probe probeFunc) (throttle *Throttle, stop func()) {
+// StartThrottleWithProbe is [StartThrottle] with the queueing delays that probe meets.
+func StartThrottleWithProbe(limits Limits, clusterMap *placement.LiveMap, probe ProbeFunc) (throttle *Throttle, stop func()) {
 	throttle = NewThrottle(limits)
 	if limits.MaxQueueingDelay == 0 {
 		return throttle, func() {}
@@ -63,7 +65,7 @@ func startThrottle(limits Limits, clusterMap *placement.LiveMap, probe probeFunc
 
 // prober measures by how much calls exceed the shortest round trips to their nodes.
 type prober struct {
-	probe probeFunc
+	probe ProbeFunc
 
 	mutex sync.Mutex
 	bases map[placement.NodeID]baseRoundTrip

@@ -23,7 +23,7 @@ func TestThrottleTakesTheCapacityThatClientsLeave(t *testing.T) {
 		limits := Limits{Concurrency: concurrency, MaxQueueingDelay: DefaultMaxQueueingDelay}
 		clusterMap := placement.NewLiveMap(replicatest.NewMap(t, 5))
 		startTime := time.Now()
-		throttle, stop := startThrottle(limits, clusterMap, func(_ context.Context, node placement.NodeID) error {
+		throttle, stop := StartThrottleWithProbe(limits, clusterMap, func(_ context.Context, node placement.NodeID) error {
 			delay := 30 * time.Millisecond
 			if node.Member == 0 {
 				delay += time.Since(startTime) / 1000

@@ -79,10 +79,7 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, fmt.Errorf("rebalancing has a budget of %d bytes per second, batches of %d key ranges and a stall timeout of %v, expected positive values",
 			options.BytesPerSecond, options.BatchRangeCount, options.StallTimeout)
 	}
-	limits := bulk.Limits{
-		Concurrency: cmp.Or(options.Concurrency, DefaultConcurrency), Rate: float64(options.BytesPerSecond),
-		Burst: refreshItemCount * sharing.MaxItemSize, MaxQueueingDelay: options.MaxQueueingDelay,
-	}
+	limits := options.getLimits()
 	if err := limits.Validate(); err != nil {
 		return nil, err
 	}
@@ -125,6 +122,13 @@ func (s *Session) Run(ctx context.Context, options Options) (*Report, error) {
 		r.setPhase(PhaseDone)
 	}
 	return &r.report, err
+}
+
+func (o *Options) getLimits() bulk.Limits {
+	return bulk.Limits{
+		Concurrency: cmp.Or(o.Concurrency, DefaultConcurrency), Rate: float64(o.BytesPerSecond),
+		Burst: refreshItemCount * sharing.MaxItemSize, MaxQueueingDelay: o.MaxQueueingDelay,
+	}
 }
 
 // convergeMap continues from the latest map whenever another command publishes one, as the

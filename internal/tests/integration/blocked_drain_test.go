@@ -82,3 +82,28 @@ func TestDrainNamesAnOldVersionThatCannotMove(t *testing.T) {
 		c.verifySecrets(c.client, secrets)
 	})
 }
+
+// No node can know that the stripe in the draining group is useless, so the drain must not give it up.
+func TestStalledDrainKeepsAnOldVersionUntilItsDisksReturn(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets, operator := c.createRetainingPaths(1), c.newMapOperator()
+		path := secrets.listPaths()[0]
+		var rollBackDisks func()
+		_, err := c.drainHolderOfOldVersion(operator, secrets, 4*time.Second, func() {
+			rollBackDisks = c.copyDisks(listSiteNodes(0)...)
+			for site := range 3 {
+				c.destroyNodes(listSiteNodes(site)...)
+				c.startNodes(listSiteNodes(site)...)
+				c.waitUntilUndecodable(site + 1)
+			}
+		})
+		require.ErrorIs(t, err, rebalance.ErrStalled)
+
+		rollBackDisks()
+		c.startNodes(listSiteNodes(0)...)
+		waitUntil(t, "version 1 is readable", func() error {
+			_, err := c.client.GetVersion(t.Context(), path, 1)
+			return err
+		})
+	})
+}
