@@ -90,7 +90,7 @@ active proctype run_move() {
 				merge_from(n, BIT(other)); merged_by[other] = merged_by[other] | BIT(n)
 			:: else
 			fi
-		/* substitutes.pml checks the steps of an inheritance. */
+		/* substitutes.pml checks the steps of an inheritance, and move_overlap.pml that of a restarted target. */
 		:: n == TARGET && v == 1 && !has_inherited -> select(donors : 0 .. 15);
 			if
 			:: (donors & ~installed) == 0 &&

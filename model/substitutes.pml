@@ -4,7 +4,8 @@
  * version 1 at any time, or never. One node loses its disk at any time, and recovers under either version.
  *
  * The sites of SUSPENDED are suspended from the start, and two other primary groups are then a write quorum. After the
- * write, each may merge a group that is not, and is then suspended no more. suspension.pml checks that protocol.
+ * write, each may merge a group that is not, and is then suspended no more. suspension.pml checks that protocol,
+ * and move_overlap.pml a second suspension and the inheritance of a restarted target.
  *
  * Assertion: once a write quorum of either version has accepted the write, every permitted read reports it.
  *
@@ -114,7 +115,7 @@ active proctype run_move() {
 		:: SIZE(donors) >= 3 && HAS_PARTNER -> has_inherited = true
 		:: HAS_PAIR(0) && (15 & ~SUSPENDED & ~donors) == 0 && MAY_INHERIT_FROM_PAIR ->
 			has_inherited = true
-		/* A group merges only the key ranges of which it is a primary group, and no target is its donor. */
+		/* No target is a donor. These reads do not rely on the merge of the source, which is omitted. */
 		:: IS_ACKNOWLEDGED && CONTAINS(suspended, n) ->
 			select(partners : 0 .. 3);
 			if

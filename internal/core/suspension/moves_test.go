@@ -29,3 +29,19 @@ func TestRangeThatMovesIntoASuspensionHasNoPair(t *testing.T) {
 		require.Equal(t, pair, state.ApplyToMap(clusterMap).GetPair(0), name)
 	}
 }
+
+// Group 0 can recover from the source 4 alone, under the previous map. Group 1, the target, is unmerged like group 0.
+func TestRangeCastsNoVoteWhileOnlyItsPreviousGroupsHaveAPair(t *testing.T) {
+	initial := newTestMap(t, "aabbcc")
+	initial.Ranges[0] = [placement.StripeCount]placement.GroupID{0, 4, 2, 3}
+	moving := initial.CreateSuccessor()
+	moving.StartMove(0, 1, 1)
+	for phase, expected := range map[Phase]bool{PhaseOpening: false, PhaseActive: false, PhaseClosing: false, PhaseMerging: true} {
+		state := newState(moving, 4, phase, secondRegion)
+		state.Unmerged[0] = firstRegion
+		report := state.CreateRangeReport(moving, 0, 0)
+		pair, canVote := report.GetPair()
+		require.Equal(t, expected, canVote, phase)
+		require.Zero(t, pair, phase)
+	}
+}

@@ -15,7 +15,8 @@ type Report struct {
 	Region uint8
 	// IsSuspended is true if the sender's group is, in the key range of the request if there is one.
 	IsSuspended bool
-	// SuspendedStripes is the result of [State.GetOmittedStripes] for the key range of the request, if there is one.
+	// SuspendedStripes is the result of [State.GetOmittedStripes] for the key range of the request, if there is one, or
+	// else that of findPairOfSourceAlone.
 	SuspendedStripes placement.StripeSet
 	// UnmergedStripes holds the other stripes of that key range whose groups may lack the writes of a pair.
 	UnmergedStripes placement.StripeSet
@@ -54,14 +55,32 @@ func (s *State) CreateRangeReport(
 	report := s.CreateReport(clusterMap, group)
 	if s.Sites != 0 {
 		report.SuspendedStripes = s.GetOmittedStripes(clusterMap, clusterMap.Ranges[index])
+		sourceOmitted := s.findPairOfSourceAlone(clusterMap, index)
+		report.SuspendedStripes |= sourceOmitted
 		report.IsSuspended = s.IsSuspendedIn(clusterMap, index, group)
 		report.UnmergedStripes = s.GetSuspendedStripes(clusterMap, index, clusterMap.Ranges[index]) &^ report.SuspendedStripes
 		isSuspended := func(group placement.GroupID) bool { return s.Topology.HasGroupIn(clusterMap, group, s.Sites) }
-		if s.Phase == PhaseActive && clusterMap.IsMovingInto(index, isSuspended) {
+		if s.Phase == PhaseActive && (sourceOmitted != 0 || clusterMap.IsMovingInto(index, isSuspended)) {
 			report.Phase = PhaseOpening // The pair of this range gets no vote.
 		}
 	}
 	return report
+}
+
+// findPairOfSourceAlone returns the omitted stripes of the previous groups of a key range, if its source is in their
+// pair, and the present groups have none because the target is unmerged. Otherwise it returns 0.
+//
+// Invariant: while a group can recover from its partner alone, it votes only in the quorums of a pair.
+func (s *State) findPairOfSourceAlone(clusterMap *placement.Map, index placement.RangeIndex) placement.StripeSet {
+	move, isMoving := clusterMap.FindMove(index)
+	if !isMoving || s.GetOmittedStripes(clusterMap, clusterMap.Ranges[index]) != 0 {
+		return 0
+	}
+	omitted := s.GetOmittedStripes(clusterMap, clusterMap.GetPreviousPrimaries(index))
+	if omitted.Count() != placement.SuspendedStripeCount || omitted.Contains(int(move.Stripe)) {
+		return 0
+	}
+	return omitted
 }
 
 // IsArmed reports whether a suspension may have opened since the sender last learned a state.

@@ -189,6 +189,15 @@ func (s *State) GetOmittedStripes(
 	return omitted
 }
 
+// MayHavePair reports whether the two stripes of pair among primaries may be a pair in the highest installed state, if
+// that is s or precedes it.
+func (s *State) MayHavePair(
+	clusterMap *placement.Map, primaries [placement.StripeCount]placement.GroupID, pair placement.StripeSet,
+) bool {
+	return (s.IsOpen() || s.Phase == PhaseClosing) &&
+		(s.Topology.selectStripes(clusterMap, primaries, s.Sites)&^pair).Count() == placement.SuspendedStripeCount
+}
+
 // ApplyToMap returns clusterMap with the pairs of s.
 func (s *State) ApplyToMap(clusterMap *placement.Map) *placement.Map {
 	if s.Phase != PhaseActive {

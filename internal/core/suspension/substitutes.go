@@ -24,7 +24,7 @@ func (e *Evidence) PermitsSubstitutedRead(
 	primaries [placement.StripeCount]placement.GroupID, voters placement.VoterSet, substitution Substitution,
 ) bool {
 	present, _ := substitution.GetVoters(voters)
-	// A source does not merge the writes of a pair when its suspension closes, so the other group must have them.
+	// The reports of the target do not show whether the source is suspended, so the other group must not be.
 	return substitution.Sources.Count() >= placement.AcceptMemberCount &&
 		e.findHolders(primaries, present, 1<<substitution.Stripe).CountFewest() > 0
 }

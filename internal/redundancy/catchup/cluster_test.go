@@ -73,6 +73,11 @@ func listGroupNodes(groups ...placement.GroupID) []placement.NodeID {
 func newTestCluster(t *testing.T) *testCluster {
 	clusterMap, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 4), []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}})
 	require.NoError(t, err)
+	return newTestClusterWithMap(t, clusterMap)
+}
+
+// newTestClusterWithMap keeps only the first key range of clusterMap, which may have further groups.
+func newTestClusterWithMap(t *testing.T, clusterMap *placement.Map) *testCluster {
 	clusterMap.Ranges = clusterMap.Ranges[:1]
 	c := &testCluster{
 		t: t, liveMap: placement.NewLiveMap(clusterMap), random: rand.New(rand.NewPCG(1, 2)), path: "a",
@@ -81,7 +86,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	for number := 0; clusterMap.HashPath(c.path).GetRange() != 0; number++ {
 		c.path = fmt.Sprint(number)
 	}
-	c.startNodes(listGroupNodes(0, 1, 2, 3))
+	c.startNodes(slices.Collect(clusterMap.AllNodes()))
 	for _, service := range c.services {
 		require.NoError(t, service.CompleteCatchUp(t.Context()))
 	}
@@ -127,6 +132,7 @@ func (c *testCluster) startNodes(nodes []placement.NodeID) {
 			Sync:              func(context.Context) error { return nil },
 			GetGenerationHint: func() uint64 { return 1000 * uint64(self.Member) },
 			RunAll:            runSequentially,
+			ExchangeMap:       func(context.Context, placement.NodeID) {},
 			Call: func(ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message) error {
 				if c.services[node] == nil || c.lacksUplink[self] && node.Group != self.Group {
 					return errUnreachable

@@ -75,18 +75,23 @@ func (e *groupEvidence) selectCurrent(joinVersion uint64) (members placement.Mem
 	return members
 }
 
-// isCurrentIn is [groupEvidence.isCurrent] for group in one key range. A member that has not inherited it counts only
-// as a substitute, because any other may have voted, and then have recovered under a map without the key range.
+// isCurrentIn is [groupEvidence.isCurrent] for group in one key range.
 func (e *groupEvidence) isCurrentIn(clusterMap *placement.Map, index placement.RangeIndex, group placement.GroupID) bool {
-	members := e.selectCurrent(getJoinVersion(clusterMap, index, group))
-	if isMovingTo(clusterMap, index, group) {
-		for member := range e.selectCurrent(0).All() {
-			if clusterMap.IsSubstitute(index, placement.NodeID{Group: group, Member: member}, e.statuses[member].Life) {
-				members = members.Add(member)
-			}
+	members := e.selectCurrent(0)
+	for member := range members.All() {
+		if !hasOwnVotes(clusterMap, index, placement.NodeID{Group: group, Member: member}, &e.statuses[member]) {
+			members = members.Remove(member)
 		}
 	}
 	return members.Count() >= minCoveringCount
+}
+
+// hasOwnVotes reports whether donor, which has caught up, has each vote that it has cast in a key range. A member that
+// has not inherited it counts only as a substitute, because any other may have voted, and then have recovered under a
+// map without the key range.
+func hasOwnVotes(clusterMap *placement.Map, index placement.RangeIndex, donor placement.NodeID, status *DonorStatus) bool {
+	return status.InheritedVersion >= getJoinVersion(clusterMap, index, donor.Group) ||
+		isMovingTo(clusterMap, index, donor.Group) && clusterMap.IsSubstitute(index, donor, status.Life)
 }
 
 // hasLostDisks reports whether the group cannot supply 7 complete disks, however long a recovery waits.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/storage/replica"
 )
@@ -212,6 +213,9 @@ func (s *Service) checkInheritance(
 	if partner, isMissing := findMissingPartner(clusterMap, state, index, voters); isMissing {
 		return fmt.Errorf("too few members of group %d answer, which may alone have a write of key range %d", partner, index)
 	}
+	if partner, isMissing := findUnfencedPartner(clusterMap, index, donors); isMissing {
+		return fmt.Errorf("too few members of group %d answer, which is in a pair of key range %d and may lack its move", partner, index)
+	}
 	return nil
 }
 
@@ -219,15 +223,14 @@ func (s *Service) checkInheritance(
 // donors of this node.
 //
 // The donors intersect each write quorum of the previous groups. They have the new map in the active term, so the
-// suspended groups answer no read until a merge has given them that map. Only a substitute may rely on them: the
-// suspended groups can alone have what this group has accepted and lost.
+// suspended groups answer no read until a merge has given them that map.
 func (s *Service) isInheritedFromPair(
 	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, donors []groupEvidence,
 ) bool {
 	previous := clusterMap.GetPreviousPrimaries(index)
 	omitted := state.GetOmittedStripes(clusterMap, previous)
 	if state.Phase != suspension.PhaseActive || omitted.Count() != placement.SuspendedStripeCount ||
-		!clusterMap.IsSubstitute(index, s.Self, s.Life) {
+		s.mayLackOwnVotes(clusterMap, state, index, donors) {
 		return false
 	}
 	isInTerm := func(status DonorStatus) bool { return status.Suspension.State == *state }
@@ -238,6 +241,45 @@ func (s *Service) isInheritedFromPair(
 		}
 	}
 	return true
+}
+
+// mayLackOwnVotes reports whether only the suspended groups may have a write that this group, the target of a move, has
+// accepted and lost. donors must hold the active pair of the previous primary groups.
+//
+// A substitute has lost no vote. Unless the source is one of that pair, the pair intersects each later write quorum.
+// Otherwise its other group is the partner of this one, and has these votes once it has merged them.
+func (s *Service) mayLackOwnVotes(
+	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, donors []groupEvidence,
+) bool {
+	move, _ := clusterMap.FindMove(index)
+	return !clusterMap.IsSubstitute(index, s.Self, s.Life) &&
+		!state.GetOmittedStripes(clusterMap, clusterMap.GetPreviousPrimaries(index)).Contains(int(move.Stripe)) &&
+		!isRestoredByPartner(clusterMap, state, index, clusterMap.Ranges[index], s.Self.Group, donors)
+}
+
+// findUnfencedPartner returns a previous primary group of a key range that is not among donors, and may be the partner of
+// one of them. That donor can lose the new map, recover from its partner alone, and write with it under the previous map.
+//
+// Invariant: the donors of an inheritance intersect the donors of each later recovery.
+func findUnfencedPartner(
+	clusterMap *placement.Map, index placement.RangeIndex, donors []groupEvidence,
+) (partner placement.GroupID, isMissing bool) {
+	previous := clusterMap.GetPreviousPrimaries(index)
+	for stripe, group := range previous {
+		if clusterMap.IsRemoved(group) || donors[group].merged.Count() >= placement.MinActiveMemberCount {
+			continue
+		}
+		for donorStripe, donor := range previous {
+			// A donor that its partner has merged knows that term, or a later one that may not be installed.
+			isPaired := func(status DonorStatus) bool {
+				return status.Suspension.State.MayHavePair(clusterMap, previous, 1<<stripe|1<<donorStripe)
+			}
+			if donorStripe != stripe && donors[donor].countDonors(isPaired) >= register.WitnessCount {
+				return group, true
+			}
+		}
+	}
+	return 0, false
 }
 
 // findMissingPartner returns a group with which the target of a move may have been a pair, unless donors include it.

@@ -224,7 +224,8 @@ type rangeMerge struct {
 // [planMoveMerges] has the key ranges that are moving.
 //
 // Invariant: a returning group and its donors have each write of a pair. One group that is not suspended has them
-// all, and so do any 3 groups.
+// all, and so do any 3 groups. The source of a move merges too: once its site has left the suspension, the groups that
+// stay in it are no longer known to have missed the same writes.
 func planRangeMerge(
 	clusterMap *placement.Map, state *suspension.State, index placement.RangeIndex, group placement.GroupID,
 ) (merge rangeMerge, isNeeded bool) {
@@ -236,10 +237,10 @@ func planRangeMerge(
 		_, isMoving := clusterMap.FindMove(index)
 		return merge, hasPartner && !isMoving
 	}
-	primaries := clusterMap.Ranges[index]
-	if !slices.Contains(primaries[:], group) {
+	if !clusterMap.KeepsRange(group, index) {
 		return merge, false
 	}
+	primaries := clusterMap.Ranges[index]
 	voters := slices.DeleteFunc(primaries[:], func(other placement.GroupID) bool {
 		return other == group || clusterMap.IsRemoved(other) || isMovingTo(clusterMap, index, other)
 	})
@@ -281,20 +282,10 @@ func (s *Service) runMerges(ctx context.Context, clusterMap *placement.Map, stat
 }
 
 // pullFencedVoters reports whether it has merged 8 voters of source that had reached the term of state at one instant.
-// That group then completes no quorum of an earlier term.
+// That group then completes no quorum of an earlier term, and this node has each vote that it has cast in one.
 func (s *Service) pullFencedVoters(
 	ctx context.Context, clusterMap *placement.Map, state *suspension.State, source partner,
 ) bool {
-	var joinVersion uint64
-	for _, index := range source.ranges {
-		// The target of a move inherits anew after a recovery, so its partner need not wait for the inheritance.
-		if !isMovingTo(clusterMap, index, source.group) {
-			joinVersion = max(joinVersion, getJoinVersion(clusterMap, index, source.group))
-		}
-	}
-	isFenced := func(status DonorStatus) bool {
-		return status.IsReady && status.InheritedVersion >= joinVersion && status.Suspension.State.Term == state.Term
-	}
 	var donors groupEvidence
 	for offset := range placement.GroupSize {
 		if donors.merged.Count()+placement.GroupSize-offset < placement.WriteMemberCount ||
@@ -304,6 +295,10 @@ func (s *Service) pullFencedVoters(
 		// The members start at different donors, which share the transfer.
 		member := (s.Self.Member + placement.MemberIndex(offset)) % placement.GroupSize
 		donor := placement.NodeID{Group: source.group, Member: member}
+		isFenced := func(status DonorStatus) bool {
+			lacksVotes := func(index placement.RangeIndex) bool { return !hasOwnVotes(clusterMap, index, donor, &status) }
+			return status.IsReady && status.Suspension.State.Term == state.Term && !slices.ContainsFunc(source.ranges, lacksVotes)
+		}
 		status, err := s.pullRecords(ctx, donor, source.ranges, replica.ScopeAll, isFenced)
 		if err == nil && isFenced(status) {
 			donors.addDonor(member, status)

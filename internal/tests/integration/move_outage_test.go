@@ -1,7 +1,6 @@
 package integration
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/core/suspension"
 	"github.com/wayward-custody/sharevault/internal/redundancy/rebalance"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // moveOtherStripe starts a move in each key range of secrets, of a stripe outside the sites 4 and 5, to a site without one.
@@ -48,6 +46,19 @@ func (c *failoverCluster) startMovesWithoutRegion(secrets secretSet, isListed fu
 		})
 	})
 	return operator
+}
+
+func (c *failoverCluster) waitForMoveMerges() {
+	c.t.Helper()
+	waitUntil(c.t, "the pairs have merged the moving key ranges", func() error {
+		survey := c.surveyNodes()
+		for _, id := range c.listRunningNodes() {
+			if status := survey[id.Group][id.Member]; status == nil || status.Merged.MoveMapVersion == 0 {
+				return fmt.Errorf("node %v has not", id)
+			}
+		}
+		return nil
+	})
 }
 
 func (c *failoverCluster) getReadableFraction() float64 {
@@ -147,7 +158,7 @@ func TestKeyRangeThatCannotInheritBlocksNoOtherOfItsBatch(t *testing.T) {
 
 // The key ranges move within the surviving sites, out of the suspended ones, and into them. Site 1 votes in each.
 func TestSiteRestartsInAFailoverDuringMoves(t *testing.T) {
-	runFailoverCluster(t, placement.GoalRegion, func(t *testing.T, c *failoverCluster) {
+	runFailoverCluster(t, placement.GoalRegion, func(_ *testing.T, c *failoverCluster) {
 		operator, rollBackSite := c.newMapOperator(), c.copyDisks(listSiteNodes(1)...)
 		writable, leaving := c.createSecretsInSites("within", 0, 1, 4, 5), c.createSecretsInSites("leaving", 1, 2, 4, 5)
 		entering := c.createSecretsInSites("entering", 0, 1, 2, 4)
@@ -168,15 +179,7 @@ func TestSiteRestartsInAFailoverDuringMoves(t *testing.T) {
 		maps.Copy(writable, leaving)
 		writable = writable.generateNextVersions()
 		c.writeSecrets(c.client, writable)
-		waitUntil(t, "the pairs have merged the moving key ranges", func() error {
-			survey := c.surveyNodes()
-			for _, id := range c.listRunningNodes() {
-				if status := survey[id.Group][id.Member]; status == nil || status.Merged.MoveMapVersion == 0 {
-					return fmt.Errorf("node %v has not", id)
-				}
-			}
-			return nil
-		})
+		c.waitForMoveMerges()
 
 		rollBackSite()
 		c.startNodes(listSiteNodes(1)...)
@@ -189,32 +192,39 @@ func TestSiteRestartsInAFailoverDuringMoves(t *testing.T) {
 	})
 }
 
-func TestRestartOfATargetInAFailoverRefusesReads(t *testing.T) {
-	runFailoverCluster(t, placement.GoalRegion, func(t *testing.T, c *failoverCluster) {
-		const source, target = 0, 2
-		operator, secrets := c.newMapOperator(), c.createSecretsInSites("within", source, 1, 4, 5)
-		path := secrets.listPaths()[0]
+// The first key range moves within the surviving sites, and the second out of the suspended ones. The target returns
+// with its disks from before the first write.
+func TestTargetThatRestartsInAFailoverInheritsFromThePair(t *testing.T) {
+	runFailoverCluster(t, placement.GoalRegion, func(_ *testing.T, c *failoverCluster) {
+		const target = 2
+		operator, rollBackTarget := c.newMapOperator(), c.copyDisks(listSiteNodes(target)...)
+		secrets, leaving := c.createSecretsInSites("within", 0, 1, 4, 5), c.createSecretsInSites("leaving", 1, 3, 4, 5)
 		operator.publishChange(func(next *placement.Map) {
-			index := next.HashPath(path).GetRange()
-			next.StartMove(index, slices.Index(next.Ranges[index][:], source), target)
+			for path, source := range map[string]placement.GroupID{secrets.listPaths()[0]: 0, leaving.listPaths()[0]: 4} {
+				index := next.HashPath(path).GetRange()
+				next.StartMove(index, slices.Index(next.Ranges[index][:], source), target)
+			}
 		})
 		c.waitForInheritedVotes(target)
 		c.killNodes(listSitesNodes(4, 5)...)
 		c.waitForState(suspension.PhaseActive, 4, 5)
+		maps.Copy(secrets, leaving)
 		secrets = secrets.generateNextVersions()
 		c.writeSecrets(c.client, secrets)
-		c.waitForPairMerges()
-		time.Sleep(10 * time.Second) // This is virtual time.
+		c.waitForMoveMerges()
 
-		c.killNodes(listSiteNodes(target)...)
+		rollBackTarget()
 		c.startNodes(listSiteNodes(target)...)
-		time.Sleep(30 * time.Second)
-		_, err := c.client.Get(t.Context(), path)
-		knownbugtest.ExpectSymptom(t, "target-restart-in-failover-refuses-reads", errors.Is(err, client.ErrUnavailable),
-			"the read returned %v", err)
-
-		c.startNodes(listSitesNodes(4, 5)...)
 		c.waitForInheritedVotes(target)
 		c.verifySecrets(c.client, secrets)
+		secrets = secrets.generateNextVersions()
+		c.writeSecrets(c.client, secrets)
+
+		c.waitForMoveMerges()
+		c.killNodes(listSiteNodes(1)...)
+		c.startNodes(listSiteNodes(1)...)
+		c.waitForMoveMerges()
+		c.verifySecrets(c.client, secrets)
+		c.writeSecrets(c.client, secrets.generateNextVersions())
 	})
 }
