@@ -21,6 +21,9 @@ const (
 	// maxImmediateRetryCount bounds the consecutive retries without a wait. The first can still be
 	// below a prepare that was in flight.
 	maxImmediateRetryCount = 2
+	// backoffAcceptCount is the number of preempted accepts from which a delegate stops relying on its [Reservation].
+	// An earlier ticket preempts one accept, so repeated preemptions show that the reservations expire too soon.
+	backoffAcceptCount = 3
 )
 
 // QueuedCommand is a command that waits at a delegate. Reply receives its outcome once.
@@ -81,7 +84,7 @@ func NewDelegate(environment DelegateEnvironment, id uint64) *Delegate {
 
 // DecideCommands answers the queued commands. It returns after a batch that leaves none waiting.
 func (d *Delegate) DecideCommands() {
-	immediateCount := 0
+	immediateCount, failedAcceptCount := 0, 0
 	for d.takeCommands(); len(d.batch)+len(d.superseded) > 0; d.takeCommands() {
 		queueingDelay := d.environment.GetQueueingDelay()
 		timeout := minBallotTimeout + ballotDelayFactor*queueingDelay
@@ -91,17 +94,26 @@ func (d *Delegate) DecideCommands() {
 			if d.answerBatch(result); len(d.superseded) == 0 {
 				return
 			}
-			immediateCount = 0
+			immediateCount, failedAcceptCount = 0, 0
 			continue
 		}
 		for index := range d.batch {
 			d.batch[index].failedBallots.addResult(result, index)
 		}
 		d.floor = max(d.floor, result.Floor)
-		isRetried := result.IsPreempted
-		if result.IsBelowFloor && immediateCount < maxImmediateRetryCount {
+		isRetried, hasSentAccept := result.IsPreempted, result.Proposal.Ballot != Ballot{}
+		if hasSentAccept {
+			failedAcceptCount++
+		}
+		switch {
+		case !isRetried:
+		case hasSentAccept && failedAcceptCount >= backoffAcceptCount:
+			// The competitor needs the time of a whole ballot without a further prepare.
+			maxDelay := getBallotTime(result.RoundTrip, queueingDelay) << min(failedAcceptCount-backoffAcceptCount, 1)
+			isRetried = d.environment.WaitForRetry(min(maxDelay, timeout))
+		case result.IsBelowFloor && immediateCount < maxImmediateRetryCount:
 			immediateCount++ // The rejected prepare may have taken the reservation.
-		} else if isRetried {
+		default:
 			immediateCount = 0
 			isRetried = d.environment.WaitForRetry(minRetryDelay + result.RoundTrip + queueingDelay)
 		}

@@ -24,6 +24,8 @@ type delegateWorld struct {
 	ballotCount int
 	// beforeBallot, if set, runs before each ballot of the delegate.
 	beforeBallot func()
+	// isAcceptPreempted, if set, decides each ballot that has its promises.
+	isAcceptPreempted func() bool
 }
 
 func (w *delegateWorld) GetUptime() time.Duration      { return w.now }
@@ -71,7 +73,11 @@ func (w *delegateWorld) RunBallot(ticket Ticket, floor Timestamp, _ time.Duratio
 	for _, command := range commands {
 		result.Outcomes = append(result.Outcomes, result.Proposal.State.Apply(&command))
 	}
-	w.record.Learn(&result.Proposal)
+	if w.isAcceptPreempted != nil && w.isAcceptPreempted() {
+		result.IsChosen, result.IsPreempted, result.IsBelowFloor, result.Floor = false, true, true, floor+1
+	} else {
+		w.record.Learn(&result.Proposal)
+	}
 	w.now += testBallotTime
 	return result
 }
@@ -111,6 +117,22 @@ func TestDelegateWaitsForAnEarlierTicketUntilItsReservationExpires(t *testing.T)
 			require.InDelta(t, minReservationTime+testBallotTime, w.now, float64(minRetryDelay))
 		}
 	}
+}
+
+// A competitor whose reservation has expired preempts each accept, until no prepare has interrupted one of its ballots.
+func TestDelegateLeavesTimeForABallotAfterRepeatedPreemptions(t *testing.T) {
+	w := new(delegateWorld)
+	var preparedAt time.Duration
+	w.isAcceptPreempted = func() bool {
+		interval := w.now - preparedAt
+		preparedAt = w.now
+		return interval < 2*testBallotTime
+	}
+	var status Status
+	w.queueCommand(0, makePut(1, 10), func(reply *SubmitReply) { status = reply.Status })
+	NewDelegate(w, 2).DecideCommands()
+	require.Equal(t, StatusApplied, status)
+	require.Equal(t, backoffAcceptCount+1, w.ballotCount)
 }
 
 func TestDelegateRefusesACommandThatNeverGetsTheReservation(t *testing.T) {

@@ -1,15 +1,14 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
+	"github.com/stretchr/testify/require"
 )
 
-// In this seed, two distant workers outbid each other's accepts for the whole timeout of a refresh.
-func TestTwoWorkersOutbidEachOtherForTenSeconds(t *testing.T) {
+// In this seed the nodes' clocks run 8 times too fast, so a reservation is shorter than a round trip. Three distant
+// delegates preempted each other's accepts for the whole timeout of a refresh.
+func TestDelegatesFinishWithoutReservations(t *testing.T) {
 	t.Parallel()
-	violation := runSeed(runOptions{seed: firstHistoryLiarSeed + firstRegionSeed + 31_064}).violation
-	knownbugtest.ExpectSymptom(t, "two-workers-outbid-each-other", errors.Is(violation, errUnavailable), "the violation is %v", violation)
+	require.NoError(t, runSeed(runOptions{seed: firstHistoryLiarSeed + firstRegionSeed + 31_064}).violation)
 }
