@@ -5,12 +5,13 @@
  * 3 (read) stand for the nested ones. A client makes the first proposal, and its key is revoked too, so only
  * two witnesses prove either that or the liar's forged one. Any honest member may restart with an empty disk,
  * any number of times. Any donor may be silent, but not so many that no holder of a vote answers.
+ * A member may also replace its vote by a later proposal of that key, which no other member reports.
  * Then a valid client runs a ballot, whose commit ends the abstentions.
  *
  * Assertions:
  *   1. No honest member accepts the forged proposal, and no ballot extends it.
  *   2. Once a write quorum has accepted the first proposal, no read quorum lacks it, and the ballot extends it.
- *   3. The honest members are a quorum of the ballot, if a read quorum of them does not abstain.
+ *   3. The honest members are a quorum of the ballot, if a read quorum of them neither abstains nor has an unproved proposal.
  *
  * seeded-bug: KEEP_UNCONFIRMED a catch-up keeps the proposal as a vote
  * seeded-bug: DROP_UNCONFIRMED a catch-up drops the proposal
@@ -18,6 +19,8 @@
  * seeded-bug: ABSTENTION_IS_NOT_DONATED a catch-up ignores an abstaining donor
  * seeded-bug: ABSTAINER_ANSWERS_READS an abstainer counts toward a read quorum
  * seeded-bug: NO_INFORMED_QUORUM a ballot counts abstainers without a read quorum of other promises
+ * seeded-bug: UNPROVED_IS_INFORMED a promise with an unproved proposal counts toward that read quorum
+ * seeded-bug: UNPROVED_NEVER_PROMISES such promises block the ballot
  * seeded-bug: ABSTAINER_NEVER_PROMISES abstainers block the ballot that would end their abstention
  */
 
@@ -30,6 +33,7 @@
 /* A proposal is named by its ballot. Ballot 0 is the chosen initial state. */
 #define FIRST 1
 #define FORGED 2
+#define SCATTERED 3
 
 byte latest[MEMBER_COUNT], unconfirmed[MEMBER_COUNT];
 bool has_voted[MEMBER_COUNT];   /* for FIRST, in the present epoch */
@@ -55,17 +59,18 @@ hidden byte i, p;
 #else
 #define DONATES(m, b) (IS_DONOR(m) && (REPORT(m) == b || unconfirmed[m] == b))
 #endif
+#define IS_WITNESSED(b) (b != SCATTERED && COUNT(WITNESSES, b) >= WITNESS_COUNT)
 #define IS_ANY_DONOR(m, b) IS_DONOR(m)
 
 inline restart_member() {
 	latest[restarted] = 0; unconfirmed[restarted] = 0;
-	for (p : FIRST .. FORGED) {
+	for (p : FIRST .. SCATTERED) {
 		if
-		:: COUNT(WITNESSES, p) >= WITNESS_COUNT -> latest[restarted] = p
+		:: IS_WITNESSED(p) -> latest[restarted] = p
 #if defined(KEEP_UNCONFIRMED)
-		:: COUNT(WITNESSES, p) < WITNESS_COUNT && COUNT(DONATES, p) > 0 -> latest[restarted] = p
+		:: !IS_WITNESSED(p) && COUNT(DONATES, p) > 0 -> latest[restarted] = p
 #elif !defined(DROP_UNCONFIRMED)
-		:: COUNT(WITNESSES, p) < WITNESS_COUNT && COUNT(DONATES, p) > 0 -> unconfirmed[restarted] = p
+		:: !IS_WITNESSED(p) && COUNT(DONATES, p) > 0 -> unconfirmed[restarted] = p
 #endif
 		:: else
 		fi
@@ -83,11 +88,17 @@ inline restart_member() {
 #endif
 #define REPORTS(m, b) (IS_SELECTED(m) && IS_INFORMED(m) && REPORT(m) == b)
 #define ADOPTED (COUNT(REPORTS, FORGED) >= WITNESS_COUNT -> FORGED : (COUNT(REPORTS, FIRST) >= WITNESS_COUNT -> FIRST : 0))
-#define IS_INFORMED_PROMISE(m, b) (IS_SELECTED(m) && IS_INFORMED(m) && REPORT(m) <= b)
-#ifdef ABSTAINER_NEVER_PROMISES
-#define IS_PROMISE(m, b) IS_INFORMED_PROMISE(m, b)
+#ifdef UNPROVED_IS_INFORMED
+#define IS_INFORMED_PROMISE(m, b) (IS_SELECTED(m) && IS_INFORMED(m))
 #else
+#define IS_INFORMED_PROMISE(m, b) (IS_SELECTED(m) && IS_INFORMED(m) && REPORT(m) <= b)
+#endif
+#if defined(ABSTAINER_NEVER_PROMISES)
+#define IS_PROMISE(m, b) (IS_SELECTED(m) && IS_INFORMED(m))
+#elif defined(UNPROVED_NEVER_PROMISES)
 #define IS_PROMISE(m, b) (IS_SELECTED(m) && (!IS_INFORMED(m) || REPORT(m) <= b))
+#else
+#define IS_PROMISE(m, b) IS_SELECTED(m)
 #endif
 #ifdef NO_INFORMED_QUORUM
 #define HAS_QUORUM(b) (COUNT(IS_PROMISE, b) >= WRITE_QUORUM)
@@ -96,8 +107,6 @@ inline restart_member() {
 #endif
 
 #define HONEST_MEMBERS 30
-#define IS_HONEST_AND_INFORMED(m, b) (m != LIAR && IS_INFORMED(m))
-#define HOLDS(m, b) (m != LIAR && IS_INFORMED(m) && latest[m] == b)
 
 inline run_ballot() {
 	assert(ADOPTED != FORGED && (!is_first_replicated || ADOPTED == FIRST));
@@ -108,8 +117,7 @@ inline check_invariants() {
 	for (i : LIAR + 1 .. MEMBER_COUNT - 1) { assert(latest[i] != FORGED) }
 	assert(!is_first_replicated || COUNT(PERMITS_INITIAL_STATE, 0) < READ_QUORUM);
 	selected = HONEST_MEMBERS;
-	/* A lone holder of FIRST is an unproved promise, which liar.pml covers. */
-	assert(COUNT(IS_HONEST_AND_INFORMED, 0) < READ_QUORUM || COUNT(HOLDS, FIRST) == 1 || HAS_QUORUM(ADOPTED))
+	assert(COUNT(IS_INFORMED_PROMISE, ADOPTED) < READ_QUORUM || HAS_QUORUM(ADOPTED))
 }
 
 active proctype run_group() {
@@ -122,6 +130,7 @@ active proctype run_group() {
 		:: d_step { latest[restarted] <= FIRST && unconfirmed[restarted] <= FIRST ->
 			latest[restarted] = FIRST; has_voted[restarted] = true;
 			is_first_replicated = is_first_replicated || COUNT(HAS_VOTED, 0) >= WRITE_QUORUM }
+		:: d_step { restarted != LIAR -> latest[restarted] = SCATTERED }
 		/* 3 donors include an honest voter of each write quorum. */
 		:: d_step { restarted != LIAR && COUNT(IS_ANY_DONOR, 0) >= READ_QUORUM -> restart_member() }
 		:: d_step { HAS_QUORUM(ADOPTED) -> run_ballot() }

@@ -1,15 +1,17 @@
-# Invalid proposals or one liar can block a path after an unfinished put (open)
+# Invalid proposals block a path while a site is down
 
-**Found by** a model, by reading the code.
+**Found by** a model, by reading the code, and then reproduced in a unit test.
 
-**Symptom.** By reading: scattered proposals of an expired or revoked key can block the ballots of a path while a site is down. A liar can keep a put with 7 shares unverified, so that reads time out until the next put.
+**Symptom.** Four members of a group each hold another proposal of an expired or revoked key. While another site is down, no ballot of that path gets a quorum.
 
-**Cause.** See [abstention](../abstention.md) and [lost writes](../lost-writes.md#what-remains-by-reading).
+**Cause.** A promise whose proposal has neither a second witness nor a valid signature did not count, so 4 of them took a group out of the quorum.
 
-**The proposals** are reproduced by `register.TestScatteredInvalidProposalsBlockABallotWhileASiteIsDown`, which is expected to fail. A promise whose proposal has neither a second witness nor a valid signature does not count, so 4 of them take a group out of the quorum.
+**Fix.** A ballot that cannot reach a quorum otherwise counts those promises as [abstentions](../abstention.md). It then needs 4 other members in each of two groups, which meet every write quorum in an honest one. A liar gains nothing, because it could already claim to abstain.
 
-A prototype counted such a promise as an abstention: in `advanceBallot`, it added the unproved voters to `abstainers` instead of excluding them. That ends the symptom, and the package's other tests pass. It should be safe for the same reason as an abstention: 4 informed members of two groups meet every write quorum in an honest one. It was not kept, because it lets a ballot lose a proposal that only an accept quorum has in further cases, and neither `model/abstention.pml` nor the simulation was run with it.
+A first prototype counted them so in every ballot. That would drop a proposal that only an accept quorum has even if one more promise would prove it, which is `COUNT_UNPROVED_PROMISE` in `model/liar.pml`.
 
-**The liar** sends the replies of an honest eighth holder, and a ballot may not fetch shares to test them. A plain read must refuse a put with 7 shares in any case. The liar only replaces that refusal, and the mark of a lost put, by a timeout.
+**Cost.** Such a ballot can drop a proposal that only an accept quorum has. No client has seen it.
 
-**State.** Not fixed.
+**What remains.** With 7 such members in all but one of the groups that answer, the ballot still fails, as with [abstainers](abstainers-block-a-path.md). The second half of this report, [a liar and a put with 7 shares](liar-keeps-a-put-unverified.md), is open.
+
+**Tests.** `register.TestScatteredInvalidProposalsBlockNoBallotWhileASiteIsDown`, `TestUnprovedPromisesNeedAReadQuorumOfOthers`, and `UNPROVED_IS_INFORMED` and `UNPROVED_NEVER_PROMISES` in `model/abstention.pml`.

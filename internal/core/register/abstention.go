@@ -55,3 +55,27 @@ func (r *round) hasInformedQuorum(voters placement.VoterSet) bool {
 	}
 	return hasCurrentGroup && informed.IsStrictReadQuorum()
 }
+
+// excludeUnprovedVoters removes the promises of those of voters that do not count as abstentions. It reports whether
+// there was one.
+func (p *Proposer) excludeUnprovedVoters(voters placement.VoterSet) (isChanged bool) {
+	for stripe := range voters {
+		voters[stripe] &^= p.promises.abstainers[stripe]
+	}
+	p.unprovedVoters = p.unprovedVoters.Union(voters)
+	return p.promises.excludeVoters(voters)
+}
+
+// countUnprovedAsAbstainers lets the excluded promises with an unproved proposal count as abstentions, and reports
+// whether there was one. Any voter may abstain, so [round.hasInformedQuorum] keeps each proposal of a write quorum. One
+// that only an accept quorum has can be lost, so this is only for a ballot that cannot reach a quorum otherwise.
+func (p *Proposer) countUnprovedAsAbstainers() (isChanged bool) {
+	promises := p.promises
+	for stripe, members := range p.unprovedVoters {
+		for member := range (members &^ promises.abstainers[stripe] &^ promises.tally.granted[stripe]).All() {
+			promises.abstainers[stripe], isChanged = promises.abstainers[stripe].Add(member), true
+			promises.tally.addVote(stripe, member, &p.grantedPromises[stripe][member].Voter)
+		}
+	}
+	return isChanged
+}

@@ -269,6 +269,22 @@ func TestReportOfOneMemberEndsNoPredecessor(t *testing.T) {
 	w.expectFirstVersion(t)
 }
 
+func TestLiarKeepsAPutWithSevenSharesUnverified(t *testing.T) {
+	w := startLateWrite(t)
+	w.deliverAccepts(placement.StripeCount)
+	w.leaveSevenShares()
+	liar := w.layout.GetNode(1, placement.SharesPerStripe-1)
+	w.isLost = func(node placement.NodeID, request protocol.Request) bool {
+		return node == liar && request.GetType() == protocol.TypeRead
+	}
+	w.commitState(t, Command{Kind: CommandFence})
+	result := w.runRead()
+	require.False(t, result.IsAnswered)
+	knownbugtest.ExpectSymptom(t, "liar-keeps-a-put-unverified", !result.IsLost, "the read was refused as lost")
+	require.Equal(t, StatusApplied, w.writeSecret(t, makePut(9, 30), "third").Status)
+	w.expectSecret(t, "the read", "third")
+}
+
 func TestPutStaysUnverifiedUntilItsHoldersAnswer(t *testing.T) {
 	for lostCount, isLost := range map[int]bool{2: false, 3: true} {
 		w := startLateWrite(t)

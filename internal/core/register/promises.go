@@ -10,7 +10,8 @@ import (
 //
 // A proposer may adopt only an authentic proposal: one that two members of a group report, or
 // whose signature verifies. A promise counts only if its proposal is not above the adopted one.
-// The counted promises are then an ordinary Paxos quorum, whatever the other voters hold.
+// The counted promises are then an ordinary Paxos quorum, whatever the other voters hold. If there is no such quorum,
+// the others count as abstentions.
 type reportedProposals struct {
 	reports []*proposalReport
 	// adopted is the highest authentic proposal.

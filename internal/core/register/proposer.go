@@ -30,6 +30,8 @@ type Proposer struct {
 	awaitsAbsentVoters bool
 	// grantedPromises holds the last promise of each voter, whether or not it counts.
 	grantedPromises [placement.StripeCount][placement.GroupSize]*Vote
+	// unprovedVoters have promised with a proposal that was neither authentic nor below an authentic one.
+	unprovedVoters placement.VoterSet
 
 	// Each round is nil until the previous one has its quorum.
 	promises, accepts, confirmations *round
@@ -220,7 +222,7 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 	hasQuorum := current.hasQuorum()
 	if hasQuorum && current == p.promises && !p.isHeld {
 		unproved := p.reported.verifyReports(p.environment, p.prepare.Path)
-		if current.excludeVoters(unproved) {
+		if p.excludeUnprovedVoters(unproved) {
 			hasQuorum, mayHaveFailed = current.hasQuorum(), true
 		}
 	}
@@ -231,7 +233,11 @@ func (p *Proposer) advanceBallot(mayHaveFailed bool) {
 		p.startConfirmation()
 		p.announceCommit()
 	case !hasQuorum && mayHaveFailed && !current.canReachQuorum():
-		p.Abort()
+		if current == p.promises && p.countUnprovedAsAbstainers() {
+			p.advanceBallot(true)
+		} else {
+			p.Abort()
+		}
 	case p.isHeld:
 	case hasQuorum && !current.canPrecedeWriteQuorum():
 		p.Abort()

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/core/placement"
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // expiredKeyCluster verifies no signature.
@@ -21,21 +20,37 @@ func (expiredKeyAuthenticator) VerifySignature([]byte, *Signature, []byte) (Righ
 	return nil, errors.New("the certificate has expired")
 }
 
-// Members of group 0 each hold another proposal without a valid signature. Their promises do not count.
-func TestScatteredInvalidProposalsBlockABallotWhileASiteIsDown(t *testing.T) {
-	runBallot := func(holderCount int, isSiteDown bool) (isChosen bool) {
-		cluster := newScriptedCluster(t)
-		for node := range cluster.clusterMap.AllNodes() {
-			if node.Group == 0 && int(node.Member) < holderCount {
-				cluster.records[node] = Record{Accepted: &Proposal{Ballot: cluster.NewBallot(0), State: State{Value: Value{Version: uint64(node.Member) + 1, DeletedAt: 1}}}}
-			}
+// runBallotWithScatteredProposals cuts off group 3. A write quorum of the other groups has accepted a delete. In each of
+// groupCount groups, holderCount of its voters have replaced it, each by another proposal without a valid signature.
+func runBallotWithScatteredProposals(t *testing.T, groupCount, holderCount int) (result *ProposerResult, deleted Value) {
+	cluster := newScriptedCluster(t)
+	accepted := &Proposal{Ballot: cluster.NewBallot(0), State: State{Value: Value{Version: 1, DeletedAt: 1}}}
+	for node := range cluster.clusterMap.AllNodes() {
+		switch {
+		case node.Group == 3 || node.Member >= placement.WriteMemberCount:
+		case int(node.Group) < groupCount && int(node.Member) < holderCount:
+			scattered := Value{Version: uint64(node.Member) + 2, DeletedAt: 1}
+			cluster.records[node] = Record{Accepted: &Proposal{Ballot: cluster.NewBallot(0), State: State{Value: scattered}}}
+		default:
+			cluster.records[node] = Record{Accepted: accepted}
 		}
-		cluster.isCutOff = func(node placement.NodeID) bool { return isSiteDown && node.Group == 3 }
-		proposer := NewProposer(expiredKeyCluster{cluster}, cluster.clusterMap, scenarioPath, 0, func() []Command { return nil })
-		cluster.runOperation(proposer)
-		return proposer.GetResult().IsChosen
 	}
-	require.True(t, runBallot(4, false))
-	require.True(t, runBallot(1, true))
-	knownbugtest.ExpectSymptom(t, "invalid-proposals-or-liar-block-a-path", !runBallot(4, true), "the ballot was chosen")
+	cluster.isCutOff = func(node placement.NodeID) bool { return node.Group == 3 }
+	proposer := NewProposer(expiredKeyCluster{cluster}, cluster.clusterMap, scenarioPath, 0, func() []Command { return nil })
+	cluster.runOperation(proposer)
+	return proposer.GetResult(), accepted.State.Value
+}
+
+func TestScatteredInvalidProposalsBlockNoBallotWhileASiteIsDown(t *testing.T) {
+	for _, counts := range [][2]int{{1, 1}, {1, 4}, {1, 8}, {3, 4}, {3, 6}} {
+		result, deleted := runBallotWithScatteredProposals(t, counts[0], counts[1])
+		require.True(t, result.IsChosen, "group and holder counts %v", counts)
+		require.Equal(t, deleted, result.Proposal.State.Value, "group and holder counts %v", counts)
+	}
+}
+
+// The 2 other members of each group have missed the delete, and the initial state must not replace it.
+func TestUnprovedPromisesNeedAReadQuorumOfOthers(t *testing.T) {
+	result, _ := runBallotWithScatteredProposals(t, 3, placement.WriteMemberCount)
+	require.False(t, result.IsChosen)
 }
