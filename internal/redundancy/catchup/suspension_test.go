@@ -193,6 +193,7 @@ func TestReturningGroupMergesTwoOthersUnlessOneIsCurrent(t *testing.T) {
 	state.Phase = suspension.PhaseMerging
 	for unmerged, expected := range map[placement.SiteSet]rangeMerge{
 		0:      {donors: []placement.GroupID{2, 3}, neededCount: 1},
+		0b0100: {donors: []placement.GroupID{2, 3}, neededCount: 1},
 		0b0110: {donors: []placement.GroupID{3}, neededCount: 1},
 		0b1100: {donors: []placement.GroupID{1, 2, 3}, neededCount: 2},
 	} {

@@ -15,8 +15,8 @@ const (
 
 func TestOutageBeforeTheMergeOfAnother(t *testing.T) {
 	t.Parallel()
-	checkSeeds(t, firstOverlapSeed, 6, counterUnmergedCommits)
-	checkSeeds(t, firstOverlapMoveSeed, 2, counterInheritances)
+	checkSeeds(t, firstOverlapSeed, 12, counterUnmergedCommits)
+	checkSeeds(t, firstOverlapMoveSeed, 4, counterInheritances)
 }
 
 func (o *runOptions) hasOverlappingSuspensions() bool {
