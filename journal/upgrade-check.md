@@ -30,6 +30,19 @@ No product bug showed. One gap in the text did: from 1dced01, the new collectors
 
 Not run: a cluster without a gateway that has all rights, an upgrade with dead nodes or unfinished writes, archived message logs, the alert rules, and step 12.
 
+## With a dead node and unfinished writes
+
+The script now also kills a node before the cluster stops, and leaves it down until the upgraded cluster is healthy and proved. It kills both gateways while 32 paths are being put. Each of those must then have its last acknowledged put or the interrupted one, in every later read too. From 4434d3a it also revokes the replaced keys, as step 13 says.
+
+The new release is f24f5121. Each cluster had 2 shared vCPUs, and its files in memory.
+
+|From|Live secrets read after the upgrade|Interrupted puts that took effect|Items rebuilt|Audit|Result|
+|-|-|-|-|-|-|
+|9494dd22|970|19 of 32|2,037|Proved|Pass, in 545 s|
+|4434d3a|970|16 of 32|2,849|Proved|Every check passed. The caller's timeout of 800 s then ended the last `dev down`, so the script printed no `PASS`|
+
+The script does not show which of those puts were still unfinished at the stop. Not run: these faults from 1dced01 and 669c360, and steps 9 and 10 of the new release.
+
 ## Failed runs
 
 |Runs|Cause|

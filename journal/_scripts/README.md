@@ -8,7 +8,7 @@ Model testers wrote these scripts. Neither the build nor the tests use them, and
 |`adapted/`|Earlier scripts and the history checker, adapted to [changed interfaces](../bug-script-runs.md#adapted-copies); and two scripts for disk faults|
 |`adapted/status-501.patch`|Makes the scripts and checkers that test for HTTP status 424 test for 501. Apply it with `patch -p1` to a copy of the directory that holds `bugs/` and `harnesses/`|
 |`versions-timing/`|Times the operations on [retained versions](../rollback.md) through each interface|
-|`upgrade/`|[Upgrades](../upgrade-check.md) a deployed cluster of an earlier release by the changelog, and checks it|
+|`upgrade/`|[Upgrades](../upgrade-check.md) a deployed cluster of an earlier release by the changelog, with a dead node and interrupted puts, and checks it|
 |`machine-time/`|Samples a machine's CPU, disk and network counters, and attributes the slowest reads and the CPU time of a local cluster, for [the full-size table](../where-the-time-goes.md)|
 |`full-size/`|Runs the steps of [the full-size run](../where-the-time-goes.md) on each of many machines, and prints its figures. `rehearse.sh` shows their order|
 |`read-model/`|The [model of read latency](../reserve-shares.md). Copy it into `internal/redundancy/degraded`, and run `TestTail` with, for example, `CASES="local local,stall echo,congested,keeptail"`|

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Deploys an earlier release on loopback addresses, upgrades it by CHANGELOG.md, and checks the result.
 
-Usage: check_upgrade.py 1dced01|669c360|4434d3a OLD_RELEASE NEW_RELEASE WORK_DIRECTORY
+Usage: check_upgrade.py 1dced01|669c360|4434d3a|9494dd22 OLD_RELEASE NEW_RELEASE WORK_DIRECTORY
 
 OLD_RELEASE and NEW_RELEASE are unpacked archives of scripts/build-release. Each host is a DESTDIR of install-host,
 and the script starts its units in place of systemd. The exit code is 0 if every check passes.
+One node is dead throughout the upgrade, and the gateways are killed during puts. CONTROL=1 omits both faults.
 """
 import base64
 import concurrent.futures
@@ -21,16 +22,19 @@ import sys
 import threading
 import time
 
-RELEASES = ["1dced01", "669c360", "4434d3a"]
+RELEASES = ["1dced01", "669c360", "4434d3a", "9494dd22"]
 REGIONS = ["west", "west", "central", "east", "east"]
 GATEWAY_SITES, MAP_SITES, COLLECTOR_SITES = [0, 2], [0, 2, 3], [0, 2]
 GATEWAY_HOST, COLLECTOR_HOST, MONITOR_HOST = 20, 21, 22
 NODE_PORT, MAP_PORT, COLLECTOR_PORT, GATEWAY_PORT, MONITOR_PORT = 28201, 28210, 28230, 28200, 28202
 WAIT_SECONDS = 600
+DEAD_SITE, DEAD_MEMBER = 3, 5
+INTERRUPTED_PATH_COUNT = 32
 
 release_name = sys.argv[1]
 old_release, new_release, work_directory = (pathlib.Path(argument).resolve() for argument in sys.argv[2:5])
 has_collectors = has_soft_delete = release_name != "1dced01"
+has_history, has_faults = release_name == "9494dd22", not os.environ.get("CONTROL")
 state_directory, cluster_directory = work_directory / "state", work_directory / "cluster"
 started_at, generator = time.monotonic(), random.Random(1)
 current_release, processes = old_release, {}
@@ -112,9 +116,10 @@ def install_host(host, join_token=None):
     start_units(host)
 
 
-def install_all_hosts():
+def install_all_hosts(dead_host=None):
     for bundle in sorted((cluster_directory / "bundles").iterdir()):
-        install_host(bundle.name)
+        if bundle.name != dead_host:
+            install_host(bundle.name)
     log_step(f"install-host has started {len(processes)} processes")
 
 
@@ -197,6 +202,41 @@ def put_secrets(sizes):
     log_step(f"{len(sizes)} puts succeeded")
 
 
+def interrupt_puts():
+    """Kills the gateways during puts. Returns the version and value of the put in flight for each path."""
+    def put_until_failure(path):
+        while True:
+            version, value = expected_secrets[path][0], os.urandom(500)
+            body = {"data": {"value_base64": base64.b64encode(value).decode()}, "options": {"cas": version}}
+            try:
+                status, _ = send_request("POST", "secret/data/" + path, tokens["all"], body)
+            except (OSError, http.client.HTTPException):
+                return version + 1, value
+            if status == 200:
+                expected_secrets[path] = version + 1, value
+            elif status != 503:
+                return version + 1, value
+    paths = [f"small/{500 + index}" for index in range(INTERRUPTED_PATH_COUNT)]
+    with concurrent.futures.ThreadPoolExecutor(len(paths)) as pool:
+        results = pool.map(put_until_failure, paths)
+        time.sleep(5)
+        stop_processes("gateway", signal.SIGKILL)
+        return dict(zip(paths, results))
+
+
+def check_interrupted_puts(interrupted_puts):
+    """Requires the last acknowledged put or the interrupted one. Later checks require the same result."""
+    applied_count = 0
+    for path, interrupted_put in interrupted_puts.items():
+        status, body = call_gateway("GET", "secret/data/" + path, tokens["all"])
+        assert status == 200, (path, status, body)
+        actual = body["data"]["metadata"]["version"], get_value(body)
+        assert actual in (expected_secrets[path], interrupted_put), path
+        applied_count += actual == interrupted_put
+        expected_secrets[path] = actual
+    log_step(f"{applied_count} of {len(interrupted_puts)} interrupted puts have taken effect")
+
+
 def check_secrets():
     def check_secret(path):
         version, value = expected_secrets[path]
@@ -269,6 +309,15 @@ def create_old_cluster():
     check_audit()
 
 
+def revoke_replaced_keys():
+    """Follows step 13 of release 9494dd22."""
+    old_keys = pathlib.Path("cluster-copy/keys")
+    for key in sorted([*old_keys.glob("gateway-?.key"), *old_keys.glob("monitor-?.key")]):
+        if key.read_bytes() != (cluster_directory / "keys" / key.name).read_bytes():
+            run_command("certificate", "revoke", key.with_suffix(".pem"))
+    run_command("certificate", "revoke", old_keys / "client.pem")
+
+
 def upgrade_cluster():
     """Follows the section "Upgrade" of CHANGELOG.md, and those of the releases in between."""
     global current_release
@@ -279,13 +328,17 @@ def upgrade_cluster():
     check_audit()
     current_release = new_release
     run_command("init", "inventory.toml", "--check")
+    interrupted_puts, dead_host = {}, None
+    if has_faults:
+        stop_processes(f"node-{DEAD_SITE}-0-{DEAD_MEMBER}", signal.SIGKILL)
+        interrupted_puts, dead_host = interrupt_puts(), get_host(DEAD_SITE, DEAD_MEMBER)
     stop_processes("gateway")
     stop_processes("")
-    for pattern in ["gateway-?.pem", "monitor-?.pem"]:
+    for pattern in [] if has_history else ["gateway-?.pem", "monitor-?.pem"]:
         for certificate in (cluster_directory / "keys").glob(pattern):
             certificate.unlink()
     run_command("init", "inventory.toml", "--dir", cluster_directory)
-    install_all_hosts()
+    install_all_hosts(dead_host)
     if not has_collectors:
         client_lines = (cluster_directory / "client.toml").read_text().splitlines(keepends=True)
         application = pathlib.Path("application/application.toml")
@@ -295,10 +348,16 @@ def upgrade_cluster():
             run_command("log", "ship", "--config", configuration)
     wait_until_healthy()
     check_audit()
-    if release_name != "4434d3a":
+    if release_name in ("1dced01", "669c360"):
         run_command("keys", "sign")
-    run_command("certificate", "issue", "client", "--allow", "read+write+delete+history:*", "--force",
-                "--dir", cluster_directory, "--output-directory", cluster_directory)
+    if not has_history:
+        run_command("certificate", "issue", "client", "--allow", "read+write+delete+history:*", "--force",
+                    "--dir", cluster_directory, "--output-directory", cluster_directory)
+        revoke_replaced_keys()
+    if has_faults:
+        check_interrupted_puts(interrupted_puts)
+        check_secrets()
+        replace_node(DEAD_SITE, DEAD_MEMBER)
 
 
 def check_new_features():
