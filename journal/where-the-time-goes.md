@@ -171,7 +171,7 @@ I planned to keep the proof whole by shipping the 5 logs before the wipe. In the
 |Retired holders of different sites add up|Three racks in 5 minutes gave 1.8 million writes 3 of them. After the group, 2.4 million still awaited their refresh at the end, the oldest for 16 minutes|As designed; the count fell by 2,000 to 4,500 a second|
 |A replacement on 1 vCPU fills slowly|100 s to catch up and over 6 minutes for its items, beside those refreshes|Not examined|
 |Starved gateways refuse requests|0.011% of the reads|[Open](bugs/full-size-load-is-refused-in-part.md)|
-|A cold start connects all nodes|About 1,200 sockets on each|[Open](bugs/cold-start-connects-all-nodes.md)|
+|A cold start connects all nodes|About 1,200 sockets on each|[Fixed later](bugs/cold-start-connects-all-nodes.md)|
 
 My wrong guesses: that the pull of revoked keys caused those connections, and that the `rebalance` beside it had broken `rebuild`. On 60 nodes, a `rebuild` during a drain finds every stripe whole. The run did not repeat the closed loop, the scale-out or Zipf keys.
 

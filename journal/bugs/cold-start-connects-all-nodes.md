@@ -1,4 +1,4 @@
-# A start of the whole cluster connects each node to most others (open)
+# A start of the whole cluster connected each node to most others
 
 **Found by** the model that rehearsed the full-size run: with 120 nodes, each kept 410 sockets, and the bootstrap took 28 to 102 s on 4 cores. With 600 nodes it took 4 s, and each still had about 1,200 sockets 42 minutes later, against about 450 on a replacement. Those two counts are a machine's, less an estimate for its tunnel.
 
@@ -8,4 +8,10 @@
 
 **Effect.** None was seen at 600 nodes. The sockets of a node grow with the cluster, and a server accepts 16,384.
 
-**State.** Not fixed. `integration.TestColdStartConnectsANodeToMostOthers` is expected to fail.
+**The other caller.** A trace of the dials between groups showed it: 720 came from the pull of the revoked keys, 259 from the signed set and 400 from the announcements of epochs. In a test with 5 groups, the 4 groups of that pull are nearly all nodes.
+
+**Fix.** A node makes both kinds of call in the background unless it asks its own group (`Pool.GetOccasionalPriority`), so their connections close after a minute. A disputed order is still reviewed at the priority of a client, because a late refutation would let it take effect. In the test, a node keeps 18 peers, not 50. With 50 processes, one run each, the machine had 4,026 sockets 80 s after a restart, not 7,194. It was not measured at 600 nodes.
+
+**Cost.** Those calls share a connection with the catch-up of records, so they can wait behind it. The query for rollbacks still connects every node to all others for a minute.
+
+**Test.** `integration.TestColdStartLeavesANodeFewConnections`.

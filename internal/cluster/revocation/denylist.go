@@ -217,7 +217,7 @@ func (d *Denylist) ExchangeWithNode(ctx context.Context, pool *transport.Pool, n
 	}
 	if review.hasNewSubjects() {
 		// A liar could answer just before the end of ctx.
-		review.pollMembers(context.WithoutCancel(ctx), pool, node.Group, informedMemberCount)
+		review.pollMembers(context.WithoutCancel(ctx), pool, node.Group, transport.PriorityClient, informedMemberCount)
 	}
 	if err := review.addUnrefutedOrders(); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotAdded, err)

@@ -35,8 +35,12 @@ var ErrStaleOrders = fmt.Errorf("the revoked keys are unknown, because no group 
 // PullFromGroup adds the orders of the members of group that the others do not refute. It returns true if memberCount
 // have answered, and false once too many have failed, or after [PullInterval].
 func (d *Denylist) PullFromGroup(ctx context.Context, pool *transport.Pool, group placement.GroupID, memberCount int) bool {
-	review := orderReview{denylist: d}
-	review.pollMembers(ctx, pool, group, memberCount)
+	review, priority := orderReview{denylist: d}, pool.GetOccasionalPriority(group)
+	review.pollMembers(ctx, pool, group, priority, memberCount)
+	if priority == transport.PriorityBackground && !review.isDecided() {
+		// Bulk transfers must not delay the refutation of a liar's order.
+		review.pollMembers(context.WithoutCancel(ctx), pool, group, transport.PriorityClient, memberCount)
+	}
 	_ = review.addUnrefutedOrders() // The valid orders take effect, and the next pull retries the save.
 	return review.answered.Count() >= memberCount
 }

@@ -87,7 +87,9 @@ func (r *orderReview) isDecided() bool {
 
 // pollMembers returns once memberCount members of group have answered and each order is decided, once all calls have
 // ended or too many have failed, or after [PullInterval].
-func (r *orderReview) pollMembers(ctx context.Context, pool *transport.Pool, group placement.GroupID, memberCount int) {
+func (r *orderReview) pollMembers(
+	ctx context.Context, pool *transport.Pool, group placement.GroupID, priority transport.Priority, memberCount int,
+) {
 	ctx, cancel := context.WithTimeout(ctx, PullInterval)
 	defer cancel()
 	type result struct {
@@ -99,7 +101,7 @@ func (r *orderReview) pollMembers(ctx context.Context, pool *transport.Pool, gro
 	results := make(chan result, pending.Count())
 	for member := range pending.All() {
 		go func() {
-			reply, err := r.denylist.fetchOrders(ctx, pool, placement.NodeID{Group: group, Member: member}, transport.PriorityClient, nil)
+			reply, err := r.denylist.fetchOrders(ctx, pool, placement.NodeID{Group: group, Member: member}, priority, nil)
 			results <- result{member, reply, err}
 		}()
 	}

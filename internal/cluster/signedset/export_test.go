@@ -11,9 +11,6 @@ func (r *Replica) ListJointVoters() []Voters { return r.getJointVoters(r.options
 // GetEntry is [Set.GetEntry].
 func (s *Server) GetEntry(key Key) *Entry { return s.replica.GetEntry(key) }
 
-// IsCurrent reports whether s has caught up.
-func (s *Server) IsCurrent() bool { return s.isCurrent.Load() }
-
 // CreateCompleteVoters returns the content that retires all voters for those of clusterMap.
 func CreateCompleteVoters(clusterMap *placement.Map) Content {
 	planned := planConfiguration(clusterMap)

@@ -84,6 +84,9 @@ func OpenServer(ctx context.Context, options Options, self placement.NodeID, sto
 // MarkCurrent skips the catch-up of a node that has never stored an entry.
 func (s *Server) MarkCurrent() { s.isCurrent.Store(true) }
 
+// IsCurrent reports whether the catch-up has ended.
+func (s *Server) IsCurrent() bool { return s.isCurrent.Load() }
+
 // MarkEmpty states that the node holds no record, as in a site that was just added. Until its catch-up has found
 // the voters, it trusts no site that has not caught up.
 func (s *Server) MarkEmpty() { s.mayBeAdded.Store(true) }

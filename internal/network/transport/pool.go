@@ -326,3 +326,12 @@ func (p *Pool) iterateSessions() iter.Seq[*outboundSession] {
 		}
 	}
 }
+
+// GetOccasionalPriority returns the priority of a call to group that no client awaits and that rarely repeats. A
+// node makes it in the background unless group is its own, because only those connections close when idle.
+func (p *Pool) GetOccasionalPriority(group placement.GroupID) Priority {
+	if self := p.credentials.GetPeer(); self.Role == identity.RoleNode && self.Node.Group != group {
+		return PriorityBackground
+	}
+	return PriorityClient
+}

@@ -18,7 +18,11 @@ func (n *node) openSignedSet() (err error) {
 	n.signedSet, err = signedset.OpenServer(n.ctx, signedset.Options{
 		Credentials: n.pool.GetCredentials(), Map: n.clusterMap,
 		Call: func(ctx context.Context, id placement.NodeID, request *signedset.Request, reply *signedset.Reply) error {
-			return rpc.CallNode(ctx, n.pool, id, transport.PriorityClient, request, reply)
+			priority := transport.PriorityClient
+			if !n.signedSet.IsCurrent() { // Only the catch-up can ask all voters.
+				priority = n.pool.GetOccasionalPriority(id.Group)
+			}
+			return rpc.CallNode(ctx, n.pool, id, priority, request, reply)
 		},
 		// A node has the revoked keys of its group only after its catch-up.
 		MayBeRevoked: func(peer identity.Peer, certificate *x509.Certificate) bool {

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
-func TestColdStartConnectsANodeToMostOthers(t *testing.T) {
+func TestColdStartLeavesANodeFewConnections(t *testing.T) {
 	runCluster(t, clusterOptions{hasHandoffSite: true, lacksWorker: true}, func(t *testing.T, c *cluster) {
 		nodes := c.listNodes()
 		getMaxPeerCount := func() (maxCount int) {
@@ -25,8 +23,6 @@ func TestColdStartConnectsANodeToMostOthers(t *testing.T) {
 		c.startNodes(nodes...)
 		c.waitUntilHealthy()
 		time.Sleep(70 * time.Second) // This exceeds the lifetime of an idle background connection.
-		peerCount := getMaxPeerCount()
-		knownbugtest.ExpectSymptom(t, "cold-start-connects-all-nodes", peerCount >= 40,
-			"a node has connections to %d of %d nodes, and had %d before the restart", peerCount, len(nodes), initialCount)
+		require.Less(t, getMaxPeerCount(), 30, "peers of one of %d nodes, which had %d before the restart", len(nodes), initialCount)
 	})
 }
