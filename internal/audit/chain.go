@@ -434,6 +434,10 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 	if s.isInFuture(headerTime) {
 		headerTime = 0
 	}
+	var dates blockDates
+	if s.round != nil && current.Owner.isNode() {
+		defer s.updateReport(func(*Report) { s.round.dates.addDates(dates) })
+	}
 	visitPosition := func(position msglog.Position) {
 		for _, required := range current.anchors[position.BlockCount] {
 			required.isFound = required.isFound || required.position == position
@@ -441,8 +445,13 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 		if isNew = isResumed; isNew {
 			scan.state.End = position
 			// The header bounds the time of its blocks from below, unless its clock was ahead.
-			if endedAt := reader.GetSummary().UnixMicroseconds; !s.isInFuture(endedAt) {
+			endedAt := reader.GetSummary().UnixMicroseconds
+			isInFuture := s.isInFuture(endedAt)
+			if !isInFuture {
 				scan.state.EndedAt = max(endedAt, headerTime)
+			}
+			if position != resumeAt {
+				dates.addBlock(scan.state.EndedAt, isInFuture)
 			}
 		}
 		isResumed = isResumed || position == resumeAt

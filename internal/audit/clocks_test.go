@@ -40,6 +40,36 @@ func TestTimesOfAFastClockDoNotAdvanceTheProof(t *testing.T) {
 	}
 }
 
+func TestFastClocksDoNotBackdateAFinding(t *testing.T) {
+	for name, fastMembers := range map[string]placement.MemberSet{"one survivor": 0b100, "the whole group": placement.AllMembers} {
+		runWithCollector(t, name, func(t *testing.T, c *collector) {
+			c.runSteps(stepDuration)
+			for member := range fastMembers.All() {
+				c.clockOffsets.Store(c.getNode(1, int(member)), year)
+			}
+			c.runSteps(3 * stepDuration)
+			lostAt, lost := time.Now(), []party{c.getNode(1, 0), c.getNode(1, 1)}
+			for _, node := range lost {
+				c.destroyDisk(node)
+			}
+			c.startEpoch(1)
+			c.runSteps(stepDuration)
+			c.reopenState()
+			for _, node := range lost {
+				c.startReplacement(node)
+			}
+			c.clockOffsets.Clear()
+			correctedAt := time.Now()
+			c.settleAudit()
+			report := c.settleAudit()
+			checkIsCurrent(t, report)
+			require.Equal(t, StatusGap, report.GetClaim(ClaimMatching).Status, report.FormatText())
+			require.WithinRange(t, report.AffectedUntil, lostAt, correctedAt.Add(2*stepDuration), report.FormatText())
+			require.True(t, report.hasLaterProof(), report.FormatText())
+		})
+	}
+}
+
 func TestLifeThatStartsBeforeItsCertificateIsProved(t *testing.T) {
 	runWithCollector(t, "slow clock", func(t *testing.T, c *collector) {
 		node := c.getNode(1, 0)

@@ -57,6 +57,8 @@ type progress struct {
 	LastUnloggedSentAt uint64
 	// LastDroppedChainStart is the latest start of a client's chain that the state has dropped.
 	LastDroppedChainStart uint64
+	// UndatedPeriods are disjoint and in order. An earlier state has none.
+	UndatedPeriods []undatedPeriod
 	// SweepPositions holds the key at which the sweep of each cell continues.
 	SweepPositions [writerange.CellCount][]byte
 
@@ -73,6 +75,8 @@ type progress struct {
 type round struct {
 	progress
 	transaction
+	// dates is guarded like the report.
+	dates blockDates
 	// hasDeadline is true if the logs must be complete up to Options.Until.
 	hasDeadline  bool
 	explainsPath bool
@@ -246,6 +250,7 @@ func (a *auditor) collectFacts(ctx context.Context, files *shardFiles) error {
 	if r.hasUnknownGroup.Load() && !r.hasDeadline && !r.isPersistent("unknown group") {
 		return errors.New("a log names a group that the cluster map lacks; the audit waits for a newer map")
 	}
+	r.updateUndatedPeriods()
 	a.checkContinuity()
 	a.decideLogs()
 	facts := a.newFactWriter(files)
@@ -297,7 +302,7 @@ func (a *auditor) reportRound() {
 	a.concludeGaps()
 	if report.Since = a.options.Since; a.affectedUntil != 0 {
 		// The report has milliseconds in its text.
-		report.AffectedUntil = getTime(a.affectedUntil).Truncate(time.Millisecond).Add(time.Millisecond)
+		report.AffectedUntil = getTime(r.getUpperBound(a.affectedUntil)).Truncate(time.Millisecond).Add(time.Millisecond)
 	}
 	report.HasBacklog, report.StateBytes = r.hasBacklog, r.database.Metrics().DiskSpaceUsage()
 	a.completeReport()

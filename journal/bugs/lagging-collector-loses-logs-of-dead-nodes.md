@@ -9,3 +9,5 @@
 **Options, on paper.** A collector could store current frames without auditing them, but [that filled its disk](slow-collector-fills-its-disk.md), and its segments have no holes. It could fetch a dead node's frames from another collector, which is a new protocol, and that one may have pruned them. A [smaller lag](paced-rounds-read-ahead-of-uploads.md) shortens the overlap.
 
 **State.** Not fixed. The gap [no longer spreads](gap-of-one-collector-spreads.md) to the verdicts of other partitions. `audit.TestLaggingCollectorJoinsSeparateLossesToASecrecyGap` is expected to fail.
+
+A later review found no small fix. The lagging collector cannot tell whether the two losses overlapped, so only another collector's evidence could lift its gap. No code was tried.

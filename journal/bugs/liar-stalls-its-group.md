@@ -17,3 +17,5 @@ The members cannot agree on the turn without an epoch or a common clock, and the
 **Fix.** The members now agree on the turn by votes, without clocks: see [the design](../stalled-rounds.md#a-liar). `membership.TestGroupExcludesALiarThatStallsItsEpochs` covers 9 lies, and `TestExclusionOfALiarGrowsAndEndsWithItsReplacement` the one that expected the failure before.
 
 **Open.** A liar that takes part in each epoch can still raise its group's recovery generation again and again. That voids the group's votes, and aborts its recovery. Donors believe one member about its own group, because a recoverer's generation must be stored before it reads their records. Requiring a second member does not help, since any member may start a recovery, and honest ones then adopt its generation. A bound of one generation for each epoch would, but a recovery must be able to exceed a generation that it learns from a donor. This was not attempted.
+
+A later review of these options found none that is small: each changes the recovery protocol and its model. No code was tried.
