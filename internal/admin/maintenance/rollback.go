@@ -18,7 +18,8 @@ func describeRollbackRisk(gap catchup.EvidenceGap) error {
 	condition := fmt.Sprintf("if two of the sites that answer have restored or lost their disks, "+
 		"only the groups %v may have a write", gap.AbsentGroups)
 	if gap.LacksDisks {
-		condition = "too few disks remain, neither lost nor restored from snapshots, to prove that no write is lost"
+		condition = "too few disks remain, neither lost nor restored from snapshots, to prove that no write is lost, " +
+			"and a secret that was refreshed since three snapshots can stay unreadable, except by `recover` from their copies"
 		if len(gap.AbsentGroups) > 0 {
 			condition = fmt.Sprintf("without the groups %v, %s: they may be the only ones with an acknowledged "+
 				"write or delete, and should be started if their disks are intact", gap.AbsentGroups, condition)

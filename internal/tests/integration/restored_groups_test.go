@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/admin/maintenance"
 	"github.com/wayward-custody/sharevault/internal/redundancy/catchup"
 	"github.com/wayward-custody/sharevault/internal/server/status"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // announcementDuration suffices for a rollback counter to reach every site.
@@ -79,5 +81,39 @@ func TestThreeRestoredGroupsWaitForAnOperator(t *testing.T) {
 		c.waitUntilServing()
 		_, err := c.openClient("").Get(t.Context(), path)
 		require.NoError(t, err)
+	})
+}
+
+func TestTwoRefreshesSinceTheSnapshotsOfThreeGroupsBlockAnIntactSecret(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *cluster) {
+		secrets := c.createSecrets("accounts", 2, smallSecretSize)
+		c.waitUntilSettled(secrets)
+		time.Sleep(announcementDuration)
+		rollBackDisks := c.copyDisks(slices.Concat(listSiteNodes(0), listSiteNodes(1), listSiteNodes(2))...)
+		dealer, paths := c.openOperatorSession().GetDealer(), secrets.listPaths()
+		for _, path := range []string{paths[0], paths[1], paths[1]} {
+			c.refreshPath(dealer, path)
+			time.Sleep(announcementDuration)
+		}
+		rollBackDisks()
+		c.startNodes(slices.Concat(listSiteNodes(0), listSiteNodes(1), listSiteNodes(2))...)
+		waitUntil(t, "the recovery has been forced", func() error {
+			forced, err := maintenance.ForceRecovery(t.Context(), c.collector, catchup.EvidenceGap{LacksDisks: true}, waitTimeout)
+			if err == nil && len(forced) == 0 {
+				return errors.New("no recovery is blocked yet")
+			}
+			return err
+		})
+		c.waitUntilServing()
+		vault := c.openClient("")
+		waitUntil(t, "the secret with one refresh reads", func() error {
+			_, err := vault.Get(t.Context(), paths[0])
+			return err
+		})
+		c.verifySecrets(vault, secretSet{paths[0]: secrets[paths[0]]})
+
+		_, err := vault.Get(t.Context(), paths[1])
+		knownbugtest.ExpectSymptom(t, "two-refreshes-and-snapshots-block-intact-secret", errors.Is(err, client.ErrUnavailable),
+			"the read returned %v", err)
 	})
 }
