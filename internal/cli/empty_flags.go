@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -24,8 +25,8 @@ func acceptEmptyValue(command *cobra.Command, names ...string) {
 }
 
 // rejectEmptyFlags returns an error for each flag in arguments whose value is empty, as that of an unset shell
-// variable is, or a padded integer, which pflag reads as octal. It sets no flag, and leaves all other errors to
-// the execution of root.
+// variable is, or which pflag misreads: a padded integer as octal, and a list up to its first line break. It sets
+// no flag, and leaves all other errors to the execution of root.
 //
 // Invariant: a command that finds a flag's variable empty may conclude that the flag is absent. The check reads
 // the arguments, because a list drops an empty value without a trace.
@@ -44,6 +45,9 @@ func rejectEmptyFlags(root *cobra.Command, arguments []string) (emptyErr error) 
 	_ = flags.ParseAll(flagArguments, func(flag *pflag.Flag, value string) error {
 		if value == "" && flag.Annotations[emptyValueAnnotation] == nil {
 			emptyErr = errors.Join(emptyErr, fmt.Errorf("--%s is empty; give it a value, or omit it", flag.Name))
+		}
+		if flag.Value.Type() == "stringSlice" && strings.Contains(strings.TrimSpace(value), "\n") {
+			emptyErr = errors.Join(emptyErr, fmt.Errorf("--%s has several lines; separate its values by commas", flag.Name))
 		}
 		if integerTypePattern.MatchString(flag.Value.Type()) && octalPattern.MatchString(value) {
 			emptyErr = errors.Join(emptyErr, fmt.Errorf("--%s is %s, which would be octal; omit the leading zeros", flag.Name, value))

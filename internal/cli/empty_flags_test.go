@@ -44,6 +44,13 @@ func TestEmptyFlagCheckFollowsTheSyntaxOfFlags(t *testing.T) {
 	require.NoError(t, rejectEmptyFlags(root, []string{"import", "--into", "--select=", "file"}))
 }
 
+func TestListWithSeveralLinesIsRefused(t *testing.T) {
+	root := newRootCommand()
+	require.ErrorContains(t, rejectEmptyFlags(root, []string{"token", "create", "a", "--bound-cidr", "10.0.0.0/8\n192.0.2.0/24"}),
+		"--bound-cidr has several lines")
+	require.NoError(t, rejectEmptyFlags(root, []string{"token", "create", "a", "--bound-cidr", "10.0.0.0/8,192.0.2.0/24\n"}))
+}
+
 func TestPaddedIntegerIsNotReadAsOctal(t *testing.T) {
 	root := newRootCommand()
 	require.ErrorContains(t, rejectEmptyFlags(root, []string{"get", "path", "--version", "010"}), "would be octal")

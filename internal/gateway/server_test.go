@@ -6,18 +6,22 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"log/slog"
 	"math/big"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wayward-custody/sharevault/internal/gateway/gatewaytest"
 	"github.com/wayward-custody/sharevault/internal/tests/clienttest"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 func TestServeHTTPSUsesHybridKeyExchangeAndRejectsPlainHTTP(t *testing.T) {
@@ -80,4 +84,30 @@ func TestClientCertificateWithANegativeSerialNumberPassesTheHandshake(t *testing
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
+func TestUnusedConnectionIsClosedBeforeTheIdleTimeout(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	defer certificateSource.Close()
+	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return &certificateSource.TLS.Certificates[0], nil
+	}
+	settings := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "example.com", MinVersion: tls.VersionTLS13}
+	settings.RootCAs.AddCert(certificateSource.Certificate())
+	synctest.Test(t, func(t *testing.T) {
+		listener := &pipeListener{connections: make(chan net.Conn)}
+		go func() {
+			_ = ServeHTTPS(t.Context(), listener, getCertificate, http.NotFoundHandler(), slog.New(slog.DiscardHandler))
+		}()
+		clientSide, err := listener.dialPipe(t.Context(), "", "")
+		require.NoError(t, err)
+		defer clientSide.Close()
+		conn, startedAt := tls.Client(clientSide, settings), time.Now()
+		require.NoError(t, conn.HandshakeContext(t.Context()))
+		_, err = io.ReadAll(conn)
+		require.NoError(t, err)
+		// The clients of Go keep an unused connection for 90 s.
+		knownbugtest.ExpectSymptom(t, "unused-connection-closes-early", time.Since(startedAt) < 90*time.Second,
+			"the gateway closed the connection after %v", time.Since(startedAt))
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset/signedsettest"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 // revokeWithoutSite revokes token 0 while site is cut off, and returns the earlier disks of restoredSites.
@@ -144,5 +145,25 @@ func TestAddedSitesDoNotCatchUpAmongThemselves(t *testing.T) {
 		require.ErrorIs(t, f.readEntries(reader), signedset.ErrNoQuorum)
 		f.IsolateSites()
 		f.requireVersion(reader, 0, signedset.RevokedVersion)
+	})
+}
+
+func TestReaderKeepsAnInterruptedEntryThatAllNodesHaveLost(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f fixture) {
+		require.NoError(t, f.writeContents(f.openOperator(1), createToken(0)))
+		reader, writer := f.openOperator(0), f.openOperator(0)
+		disks := f.CopyDisks(signedsettest.ListNodes(0)...)
+		require.NoError(t, f.readEntries(writer))
+		f.IsolateSites(0)
+		require.ErrorIs(t, writer.WriteEntries(f.createContext(), writer.SignEntries(createToken(1))...), signedset.ErrNoQuorum)
+		require.ErrorIs(t, f.readEntries(reader), signedset.ErrNoQuorum)
+		f.RestartNodes(disks)
+		f.IsolateSites()
+		time.Sleep(operationTimeout)
+		require.NoError(t, f.readEntries(reader))
+		other := f.openOperator(1)
+		f.requireVersion(other, 0, 1)
+		knownbugtest.ExpectSymptom(t, "lost-revocation-splits-gateways",
+			reader.GetEntry(getKey(1)) != nil && other.GetEntry(getKey(1)) == nil, "the readers disagree on token 1")
 	})
 }

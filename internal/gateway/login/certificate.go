@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 	"slices"
 )
 
@@ -84,7 +85,11 @@ func (c Certificate) findSubject(attempt *attempt, role *Role) (subject string, 
 // ConvertAuthorities returns the value of [Role.Authorities] for a PEM file. It refuses a file with other blocks,
 // because every client of the cluster can read a role.
 func ConvertAuthorities(content []byte) (converted []byte, err error) {
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+	blocks, err := identity.DecodePEMBlocks(content)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range blocks {
 		if _, err := x509.ParseCertificate(block.Bytes); err != nil || block.Type != "CERTIFICATE" {
 			return nil, fmt.Errorf("a PEM block of type %.40q is not a valid certificate", block.Type)
 		}

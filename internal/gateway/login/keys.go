@@ -5,7 +5,6 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/go-jose/go-jose/v4"
+	"github.com/wayward-custody/sharevault/internal/security/identity"
 )
 
 const minRSABitCount = 2048
@@ -40,7 +40,11 @@ func ConvertKeys(files ...[]byte) ([]byte, error) {
 // parsePEMKeys omits the authorities in a chain of certificates, which sign no JWT.
 func parsePEMKeys(content []byte) (keys []jose.JSONWebKey, err error) {
 	var certificates []*x509.Certificate
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+	blocks, err := identity.DecodePEMBlocks(content)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range blocks {
 		var key jose.JSONWebKey
 		switch block.Type {
 		case "PUBLIC KEY":

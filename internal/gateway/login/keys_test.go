@@ -1,9 +1,11 @@
 package login
 
 import (
+	"bytes"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,4 +60,29 @@ func TestAuthorityOfACertificateChainSignsNoJWT(t *testing.T) {
 	keys, err := parsePEMKeys(content)
 	require.NoError(t, err)
 	require.Equal(t, []jose.JSONWebKey{{Key: leaf.PublicKey}, {Key: selfSigned.PublicKey}}, keys)
+}
+
+func TestPEMFileWithASkippedBlockIsRefused(t *testing.T) {
+	root := issueCertificate(t, nil, x509.Certificate{IsCA: true, Subject: pkix.Name{CommonName: "root"}})
+	leafText := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issueCertificate(t, root, x509.Certificate{}).Raw})
+	rootText := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Raw})
+	for name, testCase := range map[string]struct {
+		content []byte
+		isValid bool
+	}{
+		"clean":           {slices.Concat(leafText, rootText), true},
+		"CR LF":           {bytes.ReplaceAll(slices.Concat(leafText, rootText), []byte("\n"), []byte("\r\n")), true},
+		"byte order mark": {slices.Concat([]byte("\ufeff"), leafText, rootText), false},
+		"no line feed":    {slices.Concat(bytes.TrimSpace(leafText), rootText, rootText), false},
+	} {
+		_, keyErr := ConvertKeys(testCase.content)
+		_, authorityErr := ConvertAuthorities(testCase.content)
+		for _, err := range []error{keyErr, authorityErr} {
+			if testCase.isValid {
+				require.NoError(t, err, name)
+			} else {
+				require.ErrorContains(t, err, "byte order mark", name)
+			}
+		}
+	}
 }

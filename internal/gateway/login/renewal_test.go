@@ -16,6 +16,7 @@ import (
 
 	"github.com/wayward-custody/sharevault/client"
 	"github.com/wayward-custody/sharevault/internal/cluster/signedset"
+	"github.com/wayward-custody/sharevault/internal/cluster/signedset/signedsettest"
 	"github.com/wayward-custody/sharevault/internal/core/codec"
 	"github.com/wayward-custody/sharevault/internal/core/placement"
 	"github.com/wayward-custody/sharevault/internal/gateway/token"
@@ -236,4 +237,24 @@ func BenchmarkStartWithRenewedTokens(b *testing.B) {
 		require.True(b, renewedUntil.After(time.Now()))
 	}
 	b.ReportMetric(float64(f.ReplySize.Load())/float64(b.N), "reply-bytes/op")
+}
+
+func TestIndeterminateRevocationReachesEveryGatewayAfterItsNodesAreLost(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		f.setRole(Role{Name: f.role.Name, Method: MethodAppRole, TTL: time.Hour, MaxTTL: time.Hour})
+		gateway := f.startGateway(0)
+		revoked, kept := f.logIn(gateway), f.logIn(gateway)
+		f.IsolateSites(0)
+		require.ErrorIs(t, gateway.RevokeToken(t.Context(), revoked.Text), client.ErrIndeterminate)
+		emptyDisks := f.CopyDisks(signedsettest.ListNodes(0)...)
+		for node := range emptyDisks {
+			emptyDisks[node] = nil
+		}
+		f.RestartNodes(emptyDisks)
+		f.IsolateSites()
+		time.Sleep(token.DefaultMaxAge)
+		other := f.startGateway(3)
+		f.requireVerdict(other, revoked.Text, token.ErrUnknown)
+		f.requireVerdict(other, kept.Text, nil)
+	})
 }

@@ -47,7 +47,10 @@ type Service struct {
 func NewService(tokens *token.Verifier, logger *slog.Logger) *Service {
 	s := &Service{tokens: tokens, replica: tokens.GetReplica(), remoteKeys: remoteKeys{logger: logger}}
 	s.index.set, s.statuses.logger = s.replica.Set, logger
-	s.writer = entryWriter{tokens: tokens, replica: s.replica, index: &s.index, demand: make(chan struct{}, 1)}
+	s.writer = entryWriter{
+		tokens: tokens, replica: s.replica, index: &s.index, demand: make(chan struct{}, 1),
+		unconfirmed: map[signedset.Revocation]struct{}{},
+	}
 	tokens.SetReadHook(s.index.addArrivals)
 	return s
 }

@@ -121,8 +121,8 @@ func (c *statusCache) refreshState(ctx context.Context, key string, role *Role, 
 	}
 	answer, err := source.fetchAnswer(ctx, c.getTransport(role))
 	// Plain HTTP lets the network replay an answer from before a revocation.
-	if err == nil && (answer.isExpired(now) || answer.thisUpdate.Before(state.answer.thisUpdate)) {
-		err = fmt.Errorf("the answer of %v has expired or precedes an earlier one", answer.thisUpdate)
+	if err == nil && (answer.isExpired(now) || !answer.mayReplace(&state.answer, now)) {
+		err = fmt.Errorf("the answer of %v has expired, or omits a revocation of an answer that may be later", answer.thisUpdate)
 	}
 	if state.attemptedAt, state.hasFailed = time.Now(), err != nil; state.hasFailed {
 		c.logger.Warn("cannot fetch the revocation status of a client certificate", "url", source.url, "error", err)

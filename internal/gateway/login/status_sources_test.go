@@ -101,3 +101,20 @@ func TestSignersOfOCSPResponses(t *testing.T) {
 		}
 	})
 }
+
+func TestFutureDatedListHidesNoLaterRevocation(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		s := newStatusFixture(t, f)
+		valid, revoked := issueLeaf(t, s.root, rootStatusURL, false), issueLeaf(t, s.root, rootStatusURL, false)
+		futureList := createList(t, s.root, x509.RevocationList{ThisUpdate: time.Now().Add(2 * time.Hour)})
+		s.contentsByURL[rootStatusURL] = futureList
+		s.requireLogin(nil, revoked)
+		// The second list is a replay.
+		for _, list := range [][]byte{createList(t, s.root, x509.RevocationList{}, revoked), futureList} {
+			s.contentsByURL[rootStatusURL] = list
+			time.Sleep(keyRefreshAge)
+			s.requireLogin(errCertificateRevoked, revoked)
+			s.requireLogin(nil, valid)
+		}
+	})
+}

@@ -2,6 +2,8 @@ package login
 
 import (
 	"bytes"
+	"cmp"
+	"crypto"
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -92,7 +94,7 @@ func issueLeaf(t *testing.T, parent *testCertificate, statusURL string, isOCSP b
 }
 
 func createList(t *testing.T, issuer *testCertificate, list x509.RevocationList, revoked ...*testCertificate) []byte {
-	list.Number, list.ThisUpdate = big.NewInt(1), time.Now().Add(-time.Hour)
+	list.Number, list.ThisUpdate = big.NewInt(1), cmp.Or(list.ThisUpdate, time.Now().Add(-time.Hour))
 	if list.NextUpdate.IsZero() {
 		list.NextUpdate = time.Now().Add(12 * time.Hour)
 	}
@@ -198,5 +200,25 @@ func TestUnusableStatusAdmitsNoCertificate(t *testing.T) {
 			s.requireLogin(testCase.expected, testCase.leaf)
 			time.Sleep(minFetchInterval)
 		}
+	})
+}
+
+func TestListOfVersion1AdmitsOnlyTheCertificatesThatItOmits(t *testing.T) {
+	runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+		s := newStatusFixture(t, f)
+		revoked := issueLeaf(t, s.root, rootStatusURL, false)
+		var list pkix.CertificateList
+		_, err := asn1.Unmarshal(createList(t, s.root, x509.RevocationList{}, revoked), &list)
+		require.NoError(t, err)
+		list.TBSCertList.Raw, list.TBSCertList.Version, list.TBSCertList.Extensions = nil, 0, nil
+		signed, err := asn1.Marshal(list.TBSCertList)
+		require.NoError(t, err)
+		signature, err := crypto.SignMessage(s.root.key, rand.Reader, signed, crypto.SHA256)
+		require.NoError(t, err)
+		list.SignatureValue = asn1.BitString{Bytes: signature, BitLength: 8 * len(signature)}
+		s.contentsByURL[rootStatusURL], err = asn1.Marshal(list)
+		require.NoError(t, err)
+		s.requireLogin(nil, issueLeaf(t, s.root, rootStatusURL, false))
+		s.requireLogin(errCertificateRevoked, revoked)
 	})
 }

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/ocsp"
+
+	"github.com/wayward-custody/sharevault/internal/gateway/token"
 )
 
 // maxStatusSize admits a CRL of about 400,000 certificates.
@@ -32,6 +34,17 @@ type statusAnswer struct {
 
 func (a *statusAnswer) isExpired(now time.Time) bool {
 	return !a.nextUpdate.IsZero() && now.After(a.nextUpdate)
+}
+
+// mayReplace reports whether a hides no revocation of held, unless its date shows that the issuer has withdrawn it.
+// A date after now shows nothing.
+func (a *statusAnswer) mayReplace(held *statusAnswer, now time.Time) bool {
+	for serial, isRevoked := range held.revokedSerials {
+		if isRevoked && !a.revokedSerials[serial] {
+			return !a.thisUpdate.Before(held.thisUpdate) && !a.thisUpdate.After(now.Add(token.MaxClockSkew))
+		}
+	}
+	return true
 }
 
 // statusSource is a URL at which issuer publishes whether certificate is revoked.
@@ -79,13 +92,17 @@ func (s statusSource) parseList(content []byte) (answer statusAnswer, err error)
 	if block, _ := pem.Decode(content); block != nil {
 		content = block.Bytes
 	}
-	list, err := x509.ParseRevocationList(content)
+	signed, err := x509.ParseDERCRL(content) //nolint:staticcheck // Its successor refuses version 1, which RFC 5280 requires.
 	if err != nil {
 		return answer, err
 	}
-	if err := list.CheckSignatureFrom(s.issuer); err != nil {
+	if usage := s.issuer.KeyUsage; usage != 0 && usage&x509.KeyUsageCRLSign == 0 {
+		return answer, errors.New("the key usage of the issuer does not include CRLs")
+	}
+	if err := s.issuer.CheckCRLSignature(signed); err != nil { //nolint:staticcheck // It takes the result of ParseDERCRL.
 		return answer, err
 	}
+	list := &signed.TBSCertList
 	for _, extension := range list.Extensions {
 		isScope := extension.Id.Equal(issuingDistributionPointID)
 		if isScope && !s.isInScope(extension.Value) || !isScope && extension.Critical {
@@ -93,7 +110,7 @@ func (s statusSource) parseList(content []byte) (answer statusAnswer, err error)
 		}
 	}
 	answer = statusAnswer{revokedSerials: map[string]bool{}, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate}
-	for _, entry := range list.RevokedCertificateEntries {
+	for _, entry := range list.RevokedCertificates {
 		answer.revokedSerials[entry.SerialNumber.String()] = true
 	}
 	return answer, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -81,6 +82,8 @@ type entryWriter struct {
 
 	mutex   sync.Mutex
 	pending *changeBatch
+	// unconfirmed holds up to maxBatchCount revocations whose write has failed.
+	unconfirmed map[signedset.Revocation]struct{}
 
 	// openEntry is the last entry of renewals, or nil. It belongs to runWrites.
 	openEntry *renewalEntry
@@ -149,6 +152,9 @@ func (w *entryWriter) addChange(extension *renewalRequest, revocation *signedset
 }
 
 func (w *entryWriter) runWrites(ctx context.Context) {
+	var repetitions sync.WaitGroup
+	defer repetitions.Wait()
+	repetitions.Go(func() { w.repeatRevocations(ctx) })
 	for {
 		select {
 		case <-w.demand:
@@ -194,7 +200,32 @@ func (w *entryWriter) writeRevocations(ctx context.Context, revocations map[sign
 	for revocation := range revocations {
 		contents = append(contents, revocation.CreateContent())
 	}
-	return w.replica.WriteEntries(ctx, w.replica.SignEntries(contents...)...)
+	err := w.replica.WriteEntries(ctx, w.replica.SignEntries(contents...)...)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for revocation := range revocations {
+		if err == nil {
+			delete(w.unconfirmed, revocation)
+		} else if len(w.unconfirmed) < maxBatchCount {
+			w.unconfirmed[revocation] = struct{}{}
+		}
+	}
+	return err
+}
+
+// repeatRevocations writes each failed revocation until it is durable. This gateway may have read it from a node, and
+// then refuses its token, also for another revocation, while that node can still lose it.
+func (w *entryWriter) repeatRevocations(ctx context.Context) {
+	for timing.SleepFor(ctx, writeTimeout) == nil {
+		w.mutex.Lock()
+		revocations := maps.Clone(w.unconfirmed)
+		w.mutex.Unlock()
+		if len(revocations) > 0 {
+			writeContext, cancel := context.WithTimeout(admission.WithExemption(ctx), writeTimeout)
+			_ = w.writeRevocations(writeContext, revocations) // A failure leaves them in w.unconfirmed.
+			cancel()
+		}
+	}
 }
 
 // writeRenewals writes the intents of requests, and then their renewals as the next versions of the same entries.

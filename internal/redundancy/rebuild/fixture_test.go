@@ -107,6 +107,8 @@ type memoryCluster struct {
 	intercept func(exchange) error
 	mutex     sync.Mutex
 	writes    map[placement.KeyID]*write
+	// otherItemCount is added to the items that each node reports.
+	otherItemCount uint64
 }
 
 func newMemoryCluster(t testing.TB) *memoryCluster {
@@ -249,7 +251,7 @@ func (c *memoryCluster) getStoredSlots(w *write, stripe int) (slots sharing.Slot
 func (c *memoryCluster) findLosses(owner placement.NodeID, start placement.KeyID, keyLimit int) Losses {
 	r := c.replicas[owner]
 	r.mutex.Lock()
-	losses := Losses{IsScanComplete: true, ItemCount: uint64(len(r.items))}
+	losses := Losses{IsScanComplete: true, ItemCount: uint64(len(r.items)) + c.otherItemCount}
 	r.mutex.Unlock()
 	for key, w := range c.writes {
 		stripe, isPrimary := c.clusterMap.FindStripe(key, owner.Group)

@@ -14,6 +14,9 @@ const (
 	// operatorPrecedence is the time after an operator's request in which a node reports no key, so
 	// that workers do not repeat the orders of a running `rebuild`.
 	operatorPrecedence = 10 * time.Second
+	// maxPrecedenceItemCount ends that precedence. `rebuild` finds a loss only by a scan of all keys, which takes
+	// over 10 minutes on full nodes, whereas workers ask the owners.
+	maxPrecedenceItemCount = 50_000
 )
 
 // LossesRequest asks a node for its [Losses].
@@ -49,8 +52,9 @@ func (m *Losses) Code(c *codec.Codec) {
 }
 
 func (s *Service) reportLosses(request *LossesRequest) (codec.Message, error) {
-	if last := s.operatorRequestTime.Load(); last != nil && time.Since(*last) < operatorPrecedence {
-		return new(s.GetLosses(request.Start, 0)), nil
+	losses, last := s.GetLosses(request.Start, maxLossKeyCount), s.operatorRequestTime.Load()
+	if last != nil && time.Since(*last) < operatorPrecedence && losses.ItemCount <= maxPrecedenceItemCount {
+		losses.Keys = nil
 	}
-	return new(s.GetLosses(request.Start, maxLossKeyCount)), nil
+	return &losses, nil
 }

@@ -363,3 +363,16 @@ func TestWorkerYieldsToARunningCommand(t *testing.T) {
 		require.Equal(t, 1, c.runRound(w).RebuiltStripeCount)
 	})
 }
+
+func TestWorkerContinuesBesideTheLongScanOfACommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		c.otherItemCount = 1_900_000
+		w := c.writeSecret("path", 1)
+		c.runPass(defaultOptions)
+		c.removeItems(w, 0, tripleLoss)
+		report := c.runRound(w)
+		require.NotNil(t, report)
+		require.Equal(t, 1, report.RebuiltStripeCount)
+	})
+}

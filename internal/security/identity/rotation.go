@@ -1,9 +1,7 @@
 package identity
 
 import (
-	"bytes"
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"os"
 	"slices"
@@ -70,9 +68,12 @@ func LoadCertificates(file string) (certificates []*x509.Certificate, err error)
 	if err != nil {
 		return nil, err
 	}
-	blockCount := 0
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		if blockCount++; block.Type != certificateBlockType {
+	blocks, err := DecodePEMBlocks(content)
+	if err != nil {
+		return nil, fmt.Errorf("certificate file %s: %w", file, err)
+	}
+	for _, block := range blocks {
+		if block.Type != certificateBlockType {
 			continue
 		}
 		certificate, err := x509.ParseCertificate(block.Bytes)
@@ -80,10 +81,6 @@ func LoadCertificates(file string) (certificates []*x509.Certificate, err error)
 			return nil, fmt.Errorf("certificate file %s: %w", file, err)
 		}
 		certificates = append(certificates, certificate)
-	}
-	// pem.Decode skips a damaged block.
-	if blockCount != bytes.Count(content, []byte("-----BEGIN")) {
-		return nil, fmt.Errorf("certificate file %s has a PEM block that is truncated, damaged, indented or preceded by a byte order mark", file)
 	}
 	if len(certificates) == 0 {
 		return nil, fmt.Errorf("certificate file %s contains no PEM certificate", file)
