@@ -57,7 +57,8 @@ func bootstrapCluster(ctx context.Context, flags *clientFlags, timeout time.Dura
 	}
 	// Invariant: the first service is formed before any node serves. So only a new cluster has no former service,
 	// and an interrupted bootstrap can be repeated.
-	if collector.IsNewCluster(report) {
+	isNewCluster := collector.IsNewCluster(report)
+	if isNewCluster {
 		if err := formFirstMapService(ctx, flags); err != nil {
 			return nil, fmt.Errorf("form the map service: %w", err)
 		}
@@ -70,6 +71,9 @@ func bootstrapCluster(ctx context.Context, flags *clientFlags, timeout time.Dura
 	}
 	if report, err = collector.WaitUntil(ctx, timeout, func(report *status.Report) bool { return report.IsServing }); err == nil && !report.IsServing {
 		return nil, errors.New("the cluster is not serving; see `sharevault status`")
+	}
+	if err == nil && isNewCluster {
+		nodeSelection{collector: collector}.recordFirstDisks(ctx, flags.directory)
 	}
 	return report, err
 }

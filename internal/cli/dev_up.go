@@ -2,11 +2,16 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wayward-custody/sharevault/internal/admin/provision"
 	"github.com/wayward-custody/sharevault/internal/server/status"
 	"github.com/wayward-custody/sharevault/internal/testbed/devcluster"
 	"github.com/wayward-custody/sharevault/internal/testbed/topology"
@@ -67,9 +72,18 @@ func runDevUp(command *cobra.Command, options devcluster.Options, timeout time.D
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
 	startTime := time.Now()
+	_, mapErr := os.Stat(filepath.Join(options.Directory, provision.MapFile))
 	cluster, err := devcluster.Up(ctx, options)
 	if err != nil {
 		return err
+	}
+	if errors.Is(mapErr, fs.ErrNotExist) {
+		if err := runWithNodes(&clientFlags{directory: options.Directory}, nil, func(selection nodeSelection) error {
+			selection.recordFirstDisks(ctx, options.Directory)
+			return nil
+		}); err != nil {
+			return err
+		}
 	}
 	if options.SurvivalGoal != "" {
 		if err := applySurvivalGoal(ctx, command, options); err != nil {

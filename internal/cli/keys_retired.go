@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -19,7 +20,8 @@ import (
 )
 
 const (
-	pruneCallTimeout = 10 * time.Second
+	pruneCallTimeout   = 10 * time.Second
+	firstSurveyTimeout = 30 * time.Second
 	// unattendedPruneTimeout bounds what [nodeSelection.pruneExpiredKeys] adds to a command.
 	unattendedPruneTimeout = time.Minute
 )
@@ -33,6 +35,11 @@ func (s nodeSelection) pruneRetiredKeys(
 			return nil, err
 		}
 	}
+	return keyadmin.DestroyRetiredKeys(ctx, s.addCluster(options))
+}
+
+// addCluster returns options with the map and the connections of s.
+func (s nodeSelection) addCluster(options keyadmin.RetiredKeyOptions) keyadmin.RetiredKeyOptions {
 	options.Map = s.collector.GetMap()
 	options.Call = func(
 		ctx context.Context, node placement.NodeID, request protocol.Request, reply codec.Message,
@@ -41,7 +48,17 @@ func (s nodeSelection) pruneRetiredKeys(
 		defer cancel()
 		return rpc.CallNode(ctx, s.collector.GetPool(), node, transport.PriorityBackground, request, reply)
 	}
-	return keyadmin.DestroyRetiredKeys(ctx, options)
+	return options
+}
+
+// recordFirstDisks lets a later prune tell the creation of the cluster from a loss of disks. After a failure,
+// that prune only keeps more keys.
+func (s nodeSelection) recordFirstDisks(ctx context.Context, directory string) {
+	ctx, cancel := context.WithTimeout(ctx, firstSurveyTimeout)
+	defer cancel()
+	if err := keyadmin.RecordFirstDisks(ctx, s.addCluster(keyadmin.RetiredKeyOptions{Directory: directory})); err != nil {
+		slog.Warn("the first disks are not recorded, so `keys node prune` may keep keys without need", "error", err)
+	}
 }
 
 // pruneExpiredKeys ends a replacement by destroying the keys of earlier ones. A failure does not fail command.

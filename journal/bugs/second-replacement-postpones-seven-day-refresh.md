@@ -18,14 +18,8 @@ The script still failed after that fix, 3 of 3 times, at its last step.
 
 **Cause.** No command had surveyed the first replacement, so it spanned all times since 0. The fix for a wipe before the first survey counts first disks that are younger than the retirement, and so counted the creation of the group.
 
-**Fix.** That span now starts after the group's creation: 10 minutes after its oldest known disk, or at the renaming of the key's file if that is earlier. It still starts at 0 if the file has changed after the next replacement, as a copy does.
+**First fix, undone.** 3ea0a484 let that span start after the group's oldest disks, if they preceded the renaming of the key's file. A model tester showed that [this destroyed needed keys](wipe-before-first-replacement-destroys-keys.md).
 
-|Option|Result|
-|-|-|
-|The file's change time alone|Rejected. It misses a rack that was wiped shortly before the operator replaced one member|
-|The observers' `ExpiredAt`|Rejected. It equals the latest retirement once that is 7 days old|
-|A survey in `bootstrap`|Not built. It leaves upgraded clusters and added groups as they are|
+**Fix.** `bootstrap` and `dev up` survey the first disks, so the span starts at that survey.
 
-**Cost.** Before a group's first survey, a wipe of all its disks looks like its creation if the key's file was renamed or copied after that wipe. That already held after one replacement, and now also holds after two.
-
-**Test.** Four cases of `keyadmin.TestDestroyRetiredKeys`, "… two replacements before the first survey". The key is destroyed in the first, which failed before, and kept in the others.
+**Test.** `keyadmin.TestDestroyRetiredKeys`, "first disks, and two replacements before the first survey".

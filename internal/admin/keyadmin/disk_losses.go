@@ -1,13 +1,11 @@
 package keyadmin
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/wayward-custody/sharevault/internal/admin/provision"
@@ -27,8 +25,6 @@ const (
 	maxObservationDelay = register.Timestamp(10 * time.Minute / time.Microsecond)
 	// maxObserverSpread bounds the difference between the times that two members give one retirement.
 	maxObserverSpread = register.Timestamp(2 * time.Second / time.Microsecond)
-	// maxCreationSpread is the time after a group's oldest disk in which further disks count as its first ones.
-	maxCreationSpread = register.Timestamp(10 * time.Minute / time.Microsecond)
 
 	lossHistoryFile          = "disk-losses.json"
 	lossHistoryFormatVersion = 1
@@ -38,7 +34,8 @@ const (
 // report only the latest loss of each member, and forget it with their own disks.
 //
 // Invariant: a loss is never removed or moved, and one that no survey has dated spans all times at which it
-// can have happened. So no later event ends the protection of a key, and a missing file only widens it.
+// can have happened. Each disk stands for the loss of a predecessor, unless [RecordFirstDisks] has seen it.
+// So no later event ends the protection of a key, and a missing file only widens it.
 type lossHistory struct {
 	FormatVersion int           `json:"format_version"`
 	Groups        []groupLosses `json:"groups"`
@@ -67,12 +64,16 @@ type diskLoss struct {
 	Incarnation placement.Incarnation `json:"incarnation,omitempty"`
 	Earliest    register.Timestamp    `json:"earliest"`
 	Latest      register.Timestamp    `json:"latest"`
-	// MayBeFirstDisk marks the creation of a disk that had no known predecessor.
-	MayBeFirstDisk bool `json:"may_be_first_disk,omitempty"`
 }
 
 // updateLossHistory adds table to the history in the cluster directory, and returns the result.
 func updateLossHistory(directory string, table retirement.Table) (*lossHistory, error) {
+	return changeLossHistory(directory, func(history *lossHistory) {
+		history.addTable(table, register.Timestamp(time.Now().UnixMicro()))
+	})
+}
+
+func changeLossHistory(directory string, change func(*lossHistory)) (*lossHistory, error) {
 	file := filepath.Join(directory, provision.KeyDirectory, lossHistoryFile)
 	history := &lossHistory{FormatVersion: lossHistoryFormatVersion}
 	return history, provision.RunLocked(directory, func() error {
@@ -86,7 +87,7 @@ func updateLossHistory(directory string, table retirement.Table) (*lossHistory, 
 		if history.FormatVersion != lossHistoryFormatVersion {
 			return fmt.Errorf("%s has format_version %d, expected %d", file, history.FormatVersion, lossHistoryFormatVersion)
 		}
-		history.addTable(table, register.Timestamp(time.Now().UnixMicro()))
+		change(history)
 		if content, err = json.Marshal(history); err != nil {
 			return err
 		}
@@ -130,7 +131,6 @@ func (g *groupLosses) addState(member placement.MemberIndex, state *retirement.M
 	case state.DiskCreatedAt == 0:
 		return
 	case disk.CreatedAt != state.DiskCreatedAt:
-		latest.MayBeFirstDisk = disk.CreatedAt == 0
 		g.Losses = append(g.Losses, latest)
 	default:
 		allowance = max(disk.RetiredAt, disk.CreatedAt) - disk.CreatedAt + maxObserverSpread
@@ -143,24 +143,12 @@ func (g *groupLosses) addState(member placement.MemberIndex, state *retirement.M
 	disk.CreatedAt, disk.RetiredAt, disk.ServedAt = state.DiskCreatedAt, state.RetiredAt, now
 }
 
-// getEarliestEnd returns the earliest time at which incarnation of member can have ended, or zero. renamedAt is
-// the change time of its key file, which is the only evidence if the group has lost all its disks since.
-//
-// Invariant: an end that no survey has dated spans the group's life, but not its creation. The oldest known
-// disks count as that creation only if they precede renamedAt, and renamedAt is within the span: a copy of the
-// file or a late `node sync` can have moved it.
-func (g *groupLosses) getEarliestEnd(
-	member placement.MemberIndex, incarnation placement.Incarnation, renamedAt register.Timestamp,
-) register.Timestamp {
+// getEarliestEnd returns the earliest time at which incarnation of member can have ended, or zero.
+func (g *groupLosses) getEarliestEnd(member placement.MemberIndex, incarnation placement.Incarnation) register.Timestamp {
 	for _, loss := range g.Losses {
-		if loss.Member != member || loss.Incarnation < incarnation {
-			continue
+		if loss.Member == member && loss.Incarnation >= incarnation {
+			return loss.Earliest
 		}
-		if loss.Earliest == 0 && renamedAt < loss.Latest {
-			oldest := slices.MinFunc(g.Losses, func(a, b diskLoss) int { return cmp.Compare(a.Latest, b.Latest) })
-			return min(oldest.Latest+maxCreationSpread, renamedAt)
-		}
-		return min(loss.Earliest, renamedAt)
 	}
 	return 0
 }
@@ -175,7 +163,7 @@ func (g *groupLosses) hasMassRetirementSince(instant register.Timestamp) bool {
 		}
 		var members placement.MemberSet
 		for _, loss := range g.Losses {
-			if loss.Earliest <= end && loss.Latest >= start && (!loss.MayBeFirstDisk || loss.Earliest > instant) {
+			if loss.Earliest <= end && loss.Latest >= start {
 				members = members.Add(loss.Member)
 			}
 		}

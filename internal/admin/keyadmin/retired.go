@@ -133,7 +133,8 @@ func (k keyCheck) findObstacle(entry fs.DirEntry) (node placement.NodeID, reason
 		match[2] == "bundle" && int64(state.DiskCreatedAt) > info.ModTime().UnixMicro()
 	retiredAt := min(register.Timestamp(info.ModTime().UnixMicro()), state.RetiredAt)
 	if match[2] == "incarnation" {
-		retiredAt = losses.getEarliestEnd(node.Member, placement.Incarnation(number), getChangeTime(info))
+		// A group that has lost all its disks dates the retirement too late, but the file was renamed at that time.
+		retiredAt = min(losses.getEarliestEnd(node.Member, placement.Incarnation(number)), getChangeTime(info))
 	}
 	switch {
 	case k.Map.IsRemoved(node.Group) && !k.AcceptsDataLoss:

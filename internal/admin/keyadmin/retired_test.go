@@ -75,6 +75,16 @@ func (c *retiredKeyCase) surveyMembers() {
 	require.NoError(c.t, err)
 }
 
+// bootstrapMembers gives all members their first disks, and records them as `bootstrap` does.
+func (c *retiredKeyCase) bootstrapMembers(age time.Duration) {
+	later := c.members[0]
+	for member := range c.members {
+		c.replaceMember(member, 1, age)
+	}
+	require.NoError(c.t, RecordFirstDisks(c.t.Context(), c.RetiredKeyOptions))
+	c.members[0] = later
+}
+
 func (c *retiredKeyCase) callNode(
 	_ context.Context,
 	_ placement.NodeID,
@@ -158,12 +168,33 @@ func TestDestroyRetiredKeys(t *testing.T) {
 			c.replaceMember(0, 2, -day)
 			c.replaceOthers(1, -day+time.Second, 0)
 		}, "5 or more members"},
-		{"first disks just before the retirement", func(c *retiredKeyCase) { c.replaceOthers(1, 8*day+time.Minute, 0) }, ""},
+		{"first disks just before the retirement", func(c *retiredKeyCase) { c.bootstrapMembers(8*day + time.Minute) }, ""},
+		{"unrecorded disks just before the retirement", func(c *retiredKeyCase) {
+			c.replaceOthers(1, 8*day+time.Minute, 0)
+		}, "5 or more members"},
+		{"unrecorded disks long before the retirement", func(c *retiredKeyCase) { c.replaceOthers(1, 10*day, 0) }, ""},
+		{"wiped disks just before the first retirement", func(c *retiredKeyCase) {
+			c.bootstrapMembers(8*day + 2*time.Minute)
+			c.replaceOthers(1, 8*day+time.Minute, 0)
+		}, "5 or more members"},
+		{"a second bootstrap just before the first retirement", func(c *retiredKeyCase) {
+			c.bootstrapMembers(20 * day)
+			c.bootstrapMembers(8*day + time.Minute)
+		}, "5 or more members"},
 		// In these cases the key's file is renamed now, so a negative age follows the first replacement.
 		{"first disks, and two replacements before the first survey", func(c *retiredKeyCase) {
-			c.replaceOthers(1, time.Minute, time.Second)
+			c.bootstrapMembers(time.Minute)
 			c.replaceMember(0, 3, -6*day)
 		}, ""},
+		{"unrecorded disks, and two replacements before the first survey", func(c *retiredKeyCase) {
+			c.replaceOthers(1, time.Minute, time.Second)
+			c.replaceMember(0, 3, -6*day)
+		}, "5 or more members"},
+		{"first disks, and a wipe between two replacements before the first survey", func(c *retiredKeyCase) {
+			c.bootstrapMembers(20 * day)
+			c.replaceOthers(1, -time.Minute, 0)
+			c.replaceMember(0, 3, -6*day)
+		}, "5 or more members"},
 		{"wiped disks between two replacements before the first survey", func(c *retiredKeyCase) {
 			c.replaceOthers(1, -time.Minute, 0)
 			c.replaceMember(0, 3, -6*day)

@@ -31,6 +31,7 @@ func TestOnlyOneClusterDirectoryIssuesAnIncarnation(t *testing.T) {
 	const name = "node-1-0-7"
 	d := deployCluster(buildBinary(t))
 	d.expectExitCode(exitSuccess, "bootstrap")
+	require.FileExists(t, filepath.Join(d.directory, provision.KeyDirectory, "disk-losses.json"), "the record of the first disks")
 	outdated, concurrent := d.copyClusterDirectory(), d.copyClusterDirectory()
 	// The concurrent command has found incarnation 2 unused, and has not reserved it yet.
 	authority, err := identity.LoadAuthority(filepath.Join(d.directory, provision.AuthorityFile), filepath.Join(d.directory, provision.AuthorityKeyFile))
