@@ -157,5 +157,5 @@ func (s *scenario) probeCertificate() {
 	s.addProbe(topicCertificates, "get outside the prefix", 6, runAsClient("get", formatPath(hotDirectory, 0)))
 	s.addProbe(topicCertificates, "delete without the right", 6, runAsClient("delete", path))
 	s.requireCommand("certificate", "revoke", s.joinPath("..", "probe.pem"))
-	s.addProbe(topicCertificates, "get after the revocation", 4, runAsClient("get", path))
+	s.addProbe(topicCertificates, "get after the revocation", 6, runAsClient("get", path))
 }
