@@ -178,3 +178,23 @@ My wrong guesses: that the pull of revoked keys caused those connections, and th
 ## The question for a fifth of the size
 
 Three fixes for the fourth run are unmeasured. Does a group of full nodes rebuild its lost stripes under load, by itself and with `rebuild`? Does a collector stay within 300 s? How fast is a drain? One machine cannot hold the load beside full nodes. But these depend on the size of a group and the load of a collector, not on the number of groups. So 120 nodes with 8 million secrets and one partition suffice, on a fifth of the vCPUs.
+
+## The run at a fifth of the size
+
+One run at f24f5121, on 135 virtual machines with 222 vCPUs, for 49 minutes and 182 core-hours: `create_layout.py DIRECTORY PATTERN 1 1 1`. The preload wrote 10,000 secrets a second, a partition's share of the fourth run. The load of 4,800 operations a second is a node's share, and 80% of a collector's. Two nodes of 1 vCPU in different sites were wiped, and 4 minutes later 5 members of the group with 4 vCPUs.
+
+|Question|Fourth run|This run|
+|-|-|-|
+|Longest lag of a collector in the preload; after it|293; 473 s|19; 38 s|
+|The group records writes again|After 284 s|After about 215 s|
+|Automatic rebuild under load|340 items a second|About 2,000, which ended 1,800 stripes a second, refreshes included. Later 1,300 and 570|
+|Stripes beyond local repair|770,000 of 856,000 left after 8 minutes|Over 1 million, and no latest version left after 23 minutes. 1,091 stripes of retained versions were left when the run ended|
+|`rebuild`|Took the groups for down, and had 15.9 GB|Found its stripes, with 1.3 GB after 20 s. It estimated 24 to 36 minutes, and was stopped|
+|Failed or wrong|0.011% of the reads|0 of 7.8 million, and 0 in the read of all secrets|
+|Read p50; p99 in the repair of the two nodes|34 to 36; 107 to 140 ms|36; 88 ms|
+
+The 23 minutes are no clean figure. For 7 of them the command [suspended the gateways](bugs/rebuild-suspends-faster-automatic-rebuild.md), which I fixed during the run, by a rolling restart of that group. The last 4 had the read of all secrets instead of the load. Why the rate fell as the backlog did was not examined; the refreshes had sped up by then.
+
+The run does not show that the full size holds. A collector had a fifth of the senders, no gateway was starved, and the hosts withheld 6% on average, and only 2% from the collectors. The drain was not repeated, because its code is unchanged.
+
+**One more observation.** During a rescan, the group's count of lost stripes dipped by 37% for 40 s, and by over 90% after each restart. The state stayed "Action required".

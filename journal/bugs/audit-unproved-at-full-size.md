@@ -6,4 +6,4 @@
 
 **Cause.** [Paced rounds read ahead of the uploads](paced-rounds-read-ahead-of-uploads.md), as shown for the slowest collector. The others were paced too, but their samples were not analysed.
 
-**State.** That cause was fixed during the run, in aee5db28, and the fix is measured only on 50 nodes. [The known issues](../../docs/known-issues.md) say why this has no test.
+**State.** That cause was fixed during the run, in aee5db28, and at [a fifth of the size](../where-the-time-goes.md#the-run-at-a-fifth-of-the-size) no collector was over 38 s behind. The full size was not repeated. [The known issues](../../docs/known-issues.md) say why this has no test.

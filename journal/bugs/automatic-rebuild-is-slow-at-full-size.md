@@ -6,6 +6,6 @@
 
 **Fix.** After a round with progress, a group runs one round for each 8,192 stripes of its backlog, up to 8 at once.
 
-**Not measured.** The gain at full size is unknown. The collectors were deferring the gateways' logs in that run, which cuts the budget to a tenth: by calculation 1,200 items a second.
+**Measured** with full nodes at [a fifth of the size](../where-the-time-goes.md#the-run-at-a-fifth-of-the-size): about 2,000 items a second at first, and the rebuild finished. At full size, the collectors were deferring the gateways' logs in that run, which cuts the budget to a tenth: by calculation 1,200 items a second.
 
 **Test.** `rebuild.TestLargeBacklogGetsConcurrentRounds`.

@@ -6,4 +6,4 @@
 
 **Fix.** If those pages could exceed 200 MiB, a part starts with one key range, and widens its requests as before. Doing so at every size would add about 9 round trips to each pass of a small cluster.
 
-**Test.** `keyscan.TestFullNodesSendFewPagesBeyondTheirWindows` counts 7,810 needless pages without the fix, and none with it. The fix was not run at full size.
+**Test.** `keyscan.TestFullNodesSendFewPagesBeyondTheirWindows` counts 7,810 needless pages without the fix, and none with it. The fix worked on 120 full nodes, and was not run on 600.
