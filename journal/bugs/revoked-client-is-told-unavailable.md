@@ -14,6 +14,8 @@
 |The signed order in the frame|A lying node could relay the order of a revoked operator, and the client cannot ask others about it|
 |`ErrPermissionDenied`|An import would count each record as failed, and a gateway would answer 403, which blames its caller's token. `ErrRevoked` therefore accompanies `ErrUnavailable`|
 
+A second model tester paused both witnesses and then installed a new certificate. Their refusals counted for 10 s more, and ended its operations. A refusal now counts only for the credentials that were presented (`transport.TestNewCertificateEndsARevocationBeforeItsWitnessesAnswer`).
+
 **Cost.** One frame kind in the unreleased `sharevault/5`. An operation that starts without any connection has one more goroutine. One that is running at the revocation still waits for its timeout, and `import` for its 60 s of retries. `status` and the other commands that use the nodes directly are unchanged.
 
 **Test.** `integration.TestRevokedClientIsToldOfItsRevocation` and `transport.TestOnlyTwoMembersOfOneGroupEstablishARevocation`.

@@ -59,8 +59,8 @@ type link struct {
 	// wasQueried is set when a caller observes failure. It keeps the redialing active.
 	wasQueried    atomic.Bool
 	roundTripTime atomic.Int64
-	// isRevoked is true if the latest connection has ended with kindRevoked.
-	isRevoked atomic.Bool
+	// refused holds the credentials of the latest connection if that has ended with kindRevoked.
+	refused atomic.Pointer[identity.Snapshot]
 }
 
 func (l *link) getFailure() error {
@@ -129,7 +129,7 @@ func (l *link) sendMessage(f frame, maxDelay time.Duration, onReply replyCallbac
 func (l *link) maintainConnection(session *outboundSession) {
 	redialDelay, queriedAt := minRedialDelay, readClock()
 	for {
-		startedAt := readClock()
+		startedAt, presented := readClock(), l.pool.credentials.GetSnapshot()
 		conn, err := l.dialNode()
 		if err == nil {
 			for !session.attachConnection(conn) {
@@ -148,7 +148,10 @@ func (l *link) maintainConnection(session *outboundSession) {
 		if l.session.Load() != session {
 			return // The session was idle.
 		}
-		l.recordRevocation(errors.Is(err, errCertificateRevoked))
+		if !errors.Is(err, errCertificateRevoked) {
+			presented = nil
+		}
+		l.recordRevocation(presented)
 		if conn == nil {
 			l.failure.Store(new(l.newUnreachableError(err)))
 		} else if session.isEstablished {
@@ -158,7 +161,7 @@ func (l *link) maintainConnection(session *outboundSession) {
 			queriedAt = readClock()
 		}
 		if readClock()-queriedAt >= l.pool.timeouts.redialIdle {
-			l.recordRevocation(false)
+			l.recordRevocation(nil)
 			l.resetLink()
 			return
 		}

@@ -114,7 +114,7 @@ func (s *outboundSession) acceptFrame(f frame) replyCallback {
 		s.isEstablished = true
 		s.link.failure.Store(nil)
 		s.link.pool.establishedCount.Add(1)
-		s.link.recordRevocation(false)
+		s.link.recordRevocation(nil)
 	}
 	if s.link.isSuspected.Load() {
 		s.link.isSuspected.Store(false)

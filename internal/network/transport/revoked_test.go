@@ -34,7 +34,7 @@ func TestOnlyTwoMembersOfOneGroupEstablishARevocation(t *testing.T) {
 
 	for _, liar := range nodes[:2] {
 		waitUntil(t, "a liar's refusal is recorded", func() bool {
-			return errors.Is(callNode(liar), errCertificateRevoked) && pool.findPeer(liar).foreground.isRevoked.Load()
+			return errors.Is(callNode(liar), errCertificateRevoked) && pool.findPeer(liar).foreground.refused.Load() != nil
 		})
 	}
 	require.False(t, pool.IsRevoked(), "with one liar in each group")
@@ -46,4 +46,17 @@ func TestOnlyTwoMembersOfOneGroupEstablishARevocation(t *testing.T) {
 	waitUntil(t, "one of them accepts", func() bool { return callNode(nodes[2]) == nil })
 	require.False(t, pool.IsRevoked())
 	require.True(t, pool.HasConnection())
+}
+
+func TestNewCertificateEndsARevocationBeforeItsWitnessesAnswer(t *testing.T) {
+	f := newFixture(t)
+	credentials, files := f.loadCredentials(clientPeer)
+	pool := NewPool(credentials, f.getAddress, PoolOptions{})
+	t.Cleanup(pool.Close)
+	for member := range placement.MemberIndex(revocationWitnessCount) {
+		pool.ensurePeer(placement.NodeID{Member: member}).foreground.recordRevocation(credentials.GetSnapshot())
+	}
+	require.True(t, pool.IsRevoked())
+	require.NoError(t, f.issueCredentials(clientPeer).Save(files.certificateFile, files.keyFile))
+	waitUntil(t, "the pool loads the new certificate", func() bool { return !pool.IsRevoked() })
 }
