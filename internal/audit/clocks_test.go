@@ -70,6 +70,31 @@ func TestFastClocksDoNotBackdateAFinding(t *testing.T) {
 	}
 }
 
+func TestFastClocksHideNoOverlapOfLossesInTwoSites(t *testing.T) {
+	runWithCollector(t, "one fast group", func(t *testing.T, c *collector) {
+		c.runSteps(stepDuration)
+		for member := range placement.GroupSize {
+			c.clockOffsets.Store(c.getNode(1, member), year)
+		}
+		c.runSteps(3 * testMargin)
+		lost := []party{c.getNode(1, 0), c.getNode(1, 1), c.getNode(2, 0)}
+		for _, node := range lost {
+			c.destroyDisk(node)
+		}
+		c.startEpoch(1)
+		c.startEpoch(2)
+		c.runSteps(stepDuration)
+		for _, node := range lost {
+			c.startReplacement(node)
+		}
+		c.clockOffsets.Clear()
+		c.settleAudit()
+		report := c.settleAudit()
+		checkIsCurrent(t, report)
+		require.Equal(t, StatusGap, report.GetClaim(ClaimSecrecy).Status, report.FormatText())
+	})
+}
+
 func TestLifeThatStartsBeforeItsCertificateIsProved(t *testing.T) {
 	runWithCollector(t, "slow clock", func(t *testing.T, c *collector) {
 		node := c.getNode(1, 0)

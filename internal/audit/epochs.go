@@ -292,7 +292,7 @@ func (a *auditor) concludeEpochs() {
 				a.concludeEpoch(group, record, cmp.Or(endedAt, a.until), isPast)
 			}
 			if record.isWitnessed() {
-				endedAt = record.InstalledAt
+				endedAt = a.round.getUpperBound(record.InstalledAt)
 			}
 		}
 	}
@@ -327,7 +327,8 @@ func (a *auditor) concludeEpoch(group placement.GroupID, record *epochRecord, en
 func (a *auditor) findRemoteLoss(group placement.GroupID, from, until uint64) *gap {
 	gaps := slices.Concat(a.Gaps, a.listOverdueGaps())
 	for _, own := range gaps {
-		if !own.Subject.isNode() || own.Subject.Node.Group != group || own.From > until || own.Until+a.margin < from {
+		if !own.Subject.isNode() || own.Subject.Node.Group != group || own.From > until ||
+			a.round.getUpperBound(own.Until)+a.margin < from {
 			continue
 		}
 		for _, other := range gaps {

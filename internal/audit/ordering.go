@@ -87,8 +87,8 @@ func (h *history) isInstalled(group placement.GroupID, epoch placement.Epoch) bo
 // a group, and other, a gap of a client or in another site. The sender and its witness log before the receiver. So only
 // if own ended first can a payload still have been in transit at the announcement.
 func (a *auditor) mayBeConcurrent(own, other *gap) bool {
-	isOverlap := a.subtractMargin(other.From) <= own.getActiveEnd() &&
-		a.subtractMargin(own.From) <= other.getActiveEnd()
+	isOverlap := a.subtractMargin(other.From) <= a.round.getUpperBound(own.getActiveEnd()) &&
+		a.subtractMargin(own.From) <= a.round.getUpperBound(other.getActiveEnd())
 	return isOverlap && (!other.Subject.isNode() ||
 		!a.isOrderedBefore(other, own, 0) && !a.isOrderedBefore(own, other, receiptTolerance))
 }

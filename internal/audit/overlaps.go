@@ -54,7 +54,7 @@ func (a *auditor) concludeGap(index int) {
 	}
 	first := &a.Gaps[index]
 	for _, second := range a.Gaps[index+1:] {
-		if second.From > first.getActiveEnd()+a.margin {
+		if second.From > a.round.getUpperBound(first.getActiveEnd())+a.margin {
 			break
 		}
 		var claims []ClaimName

@@ -12,7 +12,7 @@ const maxUndatedPeriodCount = 64
 // while no later round has shown that the clocks agree again.
 //
 // Invariant: such a record gets the last possible time of its log, which is only a lower bound. So a finding
-// that ends in the period concerns the whole period, and no proof starts before its end.
+// or a loss that ends in the period concerns the whole period, and no proof starts before its end.
 type undatedPeriod struct{ From, Until uint64 }
 
 // blockDates describes the times of the new blocks of nodes in one round.
@@ -55,8 +55,11 @@ func (r *round) updateUndatedPeriods() {
 	r.UndatedPeriods = periods
 }
 
-// getUpperBound returns the latest time of an event that the logs date at instant.
+// getUpperBound returns the latest time of an event that the logs date at instant. It accepts nil.
 func (r *round) getUpperBound(instant uint64) uint64 {
+	if r == nil {
+		return instant
+	}
 	for _, undated := range r.UndatedPeriods {
 		switch {
 		case instant < undated.From || instant >= undated.Until:
