@@ -225,6 +225,11 @@ func TestTargetThatRestartsInAFailoverInheritsFromThePair(t *testing.T) {
 		c.startNodes(listSiteNodes(1)...)
 		c.waitForMoveMerges()
 		c.verifySecrets(c.client, secrets)
-		c.writeSecrets(c.client, secrets.generateNextVersions())
+		secrets = secrets.generateNextVersions()
+		c.writeSecrets(c.client, secrets)
+
+		c.startNodes(listSitesNodes(4, 5)...)
+		c.waitForState(suspension.PhaseClosed)
+		c.verifySecrets(c.client, secrets)
 	})
 }
