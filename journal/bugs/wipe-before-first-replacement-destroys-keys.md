@@ -17,6 +17,6 @@
 
 **Cost.** Without that record, as in an upgraded cluster, keys need `--accept-data-loss` if they were retired on the group's first day, or if their member was replaced twice before the first survey. `bootstrap` waits up to 30 s for the survey.
 
-**Limit,** by reading. A group without an epoch dates a death by its replacement. If that comes over a day after the wipe of the others, the key is not protected.
+**A late replacement.** A group without an epoch dates a death by its replacement. The same tester replaced the dead 2 days after the wipe, and `prune` again destroyed all 16 keys. A key's protection now starts at the last survey in which its machine served. That also keeps the key of a machine that died after a mass loss, if no survey lies between them. By reading, the bug remains for a machine that no survey has seen, as in an upgraded cluster before its first replacement.
 
-**Test.** `keyadmin.TestDestroyRetiredKeys`: the cases with unrecorded disks, a wipe just before the first retirement, and a second bootstrap.
+**Test.** `keyadmin.TestDestroyRetiredKeys`: the cases with unrecorded disks, a wipe just before the first retirement, a second bootstrap, and a late replacement.

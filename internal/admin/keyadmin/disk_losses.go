@@ -1,6 +1,7 @@
 package keyadmin
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,6 +65,9 @@ type diskLoss struct {
 	Incarnation placement.Incarnation `json:"incarnation,omitempty"`
 	Earliest    register.Timestamp    `json:"earliest"`
 	Latest      register.Timestamp    `json:"latest"`
+	// ServedAt is the last survey in which Incarnation served, or zero. A group without an epoch dates a death by
+	// the replacement, so the machine may have been dead since that survey.
+	ServedAt register.Timestamp `json:"served_at,omitempty"`
 }
 
 // updateLossHistory adds table to the history in the cluster directory, and returns the result.
@@ -126,7 +130,7 @@ func (g *groupLosses) addState(member placement.MemberIndex, state *retirement.M
 	latest, allowance := diskLoss{Member: member, Earliest: state.RetiredAt, Latest: state.RetiredAt}, maxObservationDelay
 	switch {
 	case state.Incarnation > firstIncarnation:
-		latest.Incarnation = datedIncarnation
+		latest.Incarnation, latest.ServedAt = datedIncarnation, disk.ServedAt
 		g.Losses = append(g.Losses, latest)
 	case state.DiskCreatedAt == 0:
 		return
@@ -147,7 +151,7 @@ func (g *groupLosses) addState(member placement.MemberIndex, state *retirement.M
 func (g *groupLosses) getEarliestEnd(member placement.MemberIndex, incarnation placement.Incarnation) register.Timestamp {
 	for _, loss := range g.Losses {
 		if loss.Member == member && loss.Incarnation >= incarnation {
-			return loss.Earliest
+			return min(loss.Earliest, cmp.Or(loss.ServedAt, loss.Earliest))
 		}
 	}
 	return 0

@@ -19,6 +19,7 @@ import (
 	"github.com/wayward-custody/sharevault/internal/core/register"
 	"github.com/wayward-custody/sharevault/internal/redundancy/keyscan"
 	"github.com/wayward-custody/sharevault/internal/redundancy/retirement"
+	"github.com/wayward-custody/sharevault/internal/tests/knownbugtest"
 )
 
 const day = 24 * time.Hour
@@ -83,6 +84,14 @@ func (c *retiredKeyCase) bootstrapMembers(age time.Duration) {
 	}
 	require.NoError(c.t, RecordFirstDisks(c.t.Context(), c.RetiredKeyOptions))
 	c.members[0] = later
+}
+
+// surveyFirstIncarnation records a survey of the given age, in which the replaced machine still served.
+func (c *retiredKeyCase) surveyFirstIncarnation(age time.Duration) {
+	members, createdAt := c.members, getTimeBefore(30*day)
+	members[0] = retirement.MemberState{Incarnation: 1, RetiredAt: createdAt, DiskCreatedAt: createdAt}
+	_, err := changeLossHistory(c.Directory, func(history *lossHistory) { history.addTable(retirement.Table{members}, getTimeBefore(age)) })
+	require.NoError(c.t, err)
 }
 
 func (c *retiredKeyCase) callNode(
@@ -177,6 +186,14 @@ func TestDestroyRetiredKeys(t *testing.T) {
 			c.bootstrapMembers(8*day + 2*time.Minute)
 			c.replaceOthers(1, 8*day+time.Minute, 0)
 		}, "5 or more members"},
+		{"wiped disks days before a late replacement", func(c *retiredKeyCase) {
+			c.surveyFirstIncarnation(20 * day)
+			c.replaceOthers(1, 10*day, 0)
+		}, "5 or more members"},
+		{"wiped disks days before the member last served", func(c *retiredKeyCase) {
+			c.replaceOthers(1, 12*day, 0)
+			c.surveyFirstIncarnation(9 * day)
+		}, ""},
 		{"a second bootstrap just before the first retirement", func(c *retiredKeyCase) {
 			c.bootstrapMembers(20 * day)
 			c.bootstrapMembers(8*day + time.Minute)
@@ -257,4 +274,15 @@ func TestDestroyRetiredKeys(t *testing.T) {
 			require.Equal(t, "key", string(content))
 		})
 	}
+}
+
+// The machine died in the wipe, but its group dates that by the replacement.
+func TestKeyOfAnUnsurveyedMachineIsDestroyedAfterAnEarlierWipe(t *testing.T) {
+	c := newRetiredKeyCase(t)
+	c.replaceOthers(1, 10*day, 0)
+	file := filepath.Join(c.Directory, "keys", "retired", c.fileName)
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(file), 0o700), os.WriteFile(file, []byte("key"), 0o600)))
+	keys, err := DestroyRetiredKeys(t.Context(), c.RetiredKeyOptions)
+	require.NoError(t, err)
+	knownbugtest.ExpectSymptom(t, "unsurveyed-machine-loses-key-after-wipe", keys[0].IsDestroyed, "the result is %+v", keys[0])
 }
