@@ -43,6 +43,8 @@ type fixture struct {
 	startedAt   time.Time
 	// flushDelay stalls the writers after their next flush, in nanoseconds.
 	flushDelay atomic.Int64
+	// clockOffset is added to the times in the logs of the nodes, in nanoseconds.
+	clockOffset atomic.Int64
 }
 
 func runWithLogs(t *testing.T, test func(*testing.T, *fixture)) {
@@ -76,6 +78,7 @@ func (f *fixture) startNode(node placement.NodeID) {
 		Directory: f.getNodeDirectory(node), Credentials: f.credentials[node], LinksPredecessor: true,
 		SegmentAge: segmentAge,
 		OnFlush:    func() { time.Sleep(time.Duration(f.flushDelay.Load())) },
+		Clock:      func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) },
 		Logger:     slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f.t, err)

@@ -23,6 +23,14 @@ import (
 // MaxBlockInterval bounds the time between two blocks of a node whose disk works, because an idle node signs its log.
 const MaxBlockInterval = msglog.DefaultCheckpointInterval + 2*time.Second
 
+const (
+	// maxBackwardStep is the step of a clock that is within the precision of a [Read].
+	maxBackwardStep = time.Second
+	// maxForwardStep bounds the time between two blocks of a complete segment. A log does not distinguish a
+	// forward step of the clock from a pause or a stalled disk, so a lower bound would make those gaps too.
+	maxForwardStep = 30 * time.Second
+)
+
 // Reader names the certificate that has received a share. The helpers of a degraded read log no name.
 type Reader struct {
 	Role       identity.Role
@@ -61,8 +69,8 @@ type Span struct {
 	// Seal is [msglog.SealNone] for a segment that is open, has ended in a crash, or is damaged.
 	Seal                                       msglog.Seal
 	StartUnixMicroseconds, EndUnixMicroseconds uint64
-	// HasOmission is true if the node has dropped records, or if a read has waited for its block for an unknown
-	// time that can exceed [MaxBlockInterval].
+	// HasOmission is true if the node has dropped records, if a read has waited for its block for an unknown
+	// time that can exceed [MaxBlockInterval], or if the clock has stepped.
 	HasOmission bool
 }
 
@@ -116,6 +124,12 @@ func ExtractSegment(segment msglog.Segment) (*Extract, error) {
 		previousTime := blockTime
 		blockTime = source.GetSummary().UnixMicroseconds
 		isBlockLate = blockTime > previousTime+uint64(MaxBlockInterval.Microseconds())
+		// Invariant: a segment whose clock has stepped covers no time, because the times on either side of the
+		// step may be the wrong ones.
+		step := int64(blockTime - previousTime)
+		if step < -maxBackwardStep.Microseconds() || step > maxForwardStep.Microseconds() {
+			extract.HasOmission = true
+		}
 	}
 	for err = source.ReadRecord(&record); err == nil; err = source.ReadRecord(&record) {
 		extract.HasOmission = extract.HasOmission || record.Kind == msglog.KindOmission
