@@ -246,6 +246,55 @@ surviving sites too, which separate machines do not. The control's only failures
 return, which the campaign counts against the cluster. An earlier run that answered 81% on 3 busy cores had less than
 that peak; its log is lost, so the same cause is an inference.
 
+## Check of the round of bug fixes
+
+A sixth model, which wrote none of the system, compared the program with the promises of 9494dd22 and with the requests
+behind the round's bugs. It read the gateway's and the client's source. It added these; all but the first form the scenario `requests`.
+
+|Promise|Name|Evidence|
+|-|-|-|
+|No indeterminate put follows a successful check-and-set|`settlement`|The version at which each such put was read|
+|Patches, purges, settings, and reads, deletes, undeletes and destroys of listed versions are linearizable|`requests`|Porcupine, on a model of a path's retained versions, version limit, `cas_required` and labels. Three requests for one path start within 10 ms, while a rack, a site and then all sites fail|
+|Those requests are answered|`request-answers`|All of 4 windows, and each version at once after the load and after the wait|
+|`cas_required` of the mount binds within 5 s|`mount`|Puts through each gateway|
+|A rollback undoes no destroy, purge or later put|`rollback`|5 cases, a second run, and 300 paths that are erased during a run|
+|A restore revives no destroyed secret or purged settings|`restore`|7 cases, from a file and from a directory, twice each; the same race|
+
+**Control.** On 9494dd22, `requests` found 14 further violations beside two statuses 424, the first three of them histories that were not
+linearizable. `rollback` failed 79 probes, and `restore` 17. That run was aborted where the release refuses `--restore-destroyed`
+for a file, so `mount` had no control.
+
+### Runs
+
+These are all the other runs: seed 1, 5 cores of a busy machine, files in memory. **None had a wrong answer or showed lost data.**
+
+|Scenario|Commit|Seconds|Answered|Result|
+|-|-|-|-|-|
+|`site`, in part beside the next run|06ac0273|1,095|244,711|30 of 31. `rack-loss` was `STARVED`: 2 of 6,888 requests. `settlement` passed on its record afterwards|
+|`requests`, `--rate 100`|06ac0273|About 320||7 of 7|
+|`region`, goal `region`|dc32dbb7|419|84,417|15 of 15|
+|`unattended`|dc32dbb7|458|100,615|16 of 17. `automatic-rebuild` was `STARVED`: 6 of 15,061|
+|`region`, goal `site`|dc32dbb7|549|108,942|15 of 15|
+|`requests`, beside the control|dc32dbb7|207||7 of 7|
+|`unattended`|a5747e96|522|107,621|15 of 17. `joins` and `automatic-rebuild` were `STARVED`: 1 of 58,524, and 3 of 9,884|
+|`region`, goal `region`|a5747e96|519|111,130|**Aborted** in the loss of the region, so without final reads; 10 of 15|
+|`requests`|a5747e96|137||7 of 7|
+
+- **Seven writes met a broken connection.** A gateway [closes a connection that has carried no request](bugs/unused-connection-closes-early.md)
+  after 10.0 s, and each of them began 8 to 14 s after a peak of concurrent requests. The two of `site` are in no access log. That
+  these were such connections is an inference.
+- **Five commands timed out after deaths.** The second `unattended` run measured the cores: in both periods they were at most
+  1% idle, nodes took 60 to 64%, and other work at most 2%. Catch-up, refresh and rebuild thus saturate 50 nodes on 5 cores.
+- **`rebalance --lost-site` exceeded its 5 minutes**, at 840 of 1,366 moves and still progressing, with no idle core and 3 to 5% of other work.
+  At dc32dbb7 that step took 175 s, so a slowdown by the commits in between is not excluded.
+
+The probe of a revoked certificate now expects exit code 6, as be017552 documents; the lead model reviewed that. It held in 5 of 5 trials
+outside the program, but `site` has not run with it.
+
+Of the list of promises, the program still observes nothing of: power loss and full disks, wrong clocks, lying nodes, the repair budget, scale
+and speed, erasure times, the version kept after a minute, the rights to versions, access records and `access query`, certificate renewal and
+key rotation, the map service, imports from files and Vault, a restore after a wipe or by time, Vault's clients, the Go library, monitoring and upgrades.
+
 ## The two earlier checks
 
 ### First check

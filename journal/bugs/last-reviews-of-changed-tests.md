@@ -14,3 +14,9 @@ The verdicts are by a model that wrote none of these commits. [The earlier list]
 |392096bc|Three tests ignore the new result of `pullPreviousPrimaries`; the expected failure requires the write|As strict: each error is still asserted. The cluster test also requires the voters, the refusal of the blocked range, and its recovery|
 |12be8a20|`TestHelpersComputeInsideTheGate` runs a round instead of a pass|As strict for the helpers, whose handler both use, and it now also observes after the first close. With the gate removed from that handler, it failed 20 of 20 runs|
 |ed6c836b|The test of a paced backlog also waits for the end of the upload|As strict. Counts and timeouts are unchanged, and an upload that never ends now fails it|
+|37d6868e, be017552, 0ee9a3ad|Three expected failures become tests|Stricter; the former schedule of the first and the seed of the last stay|
+|17c0fdc9|The test of scattered proposals always has a site down|Stricter, but **one case lost**: 4 such proposals with all sites up|
+|826f3fcb|The restarted target returns with old disks|Stricter, but **one step lost**: the region no longer returns before a last read|
+|`TestDestroyRetiredKeys`|Two cases record the first disks before they expect a key's destruction|As strict: the unrecorded disks must now keep the key|
+
+a65c7324 restores both losses of c1359d6d. The two later ones were reported to their author. A verdict that names no run is by reading.
