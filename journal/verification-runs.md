@@ -107,6 +107,16 @@ At 3ca00ba, a model tester ran 50 nodes on one machine on ext4 images, and on a 
 
 5,000 new seeds ran on e1dac030: 100 from each of 10 offsets in each of the five families, from 31,000 on. One [failed](bugs/two-workers-outbid-each-other.md), with a timeout and no wrong answer.
 
+## Seeds after the changes of moves, delegates and abstention
+
+No seed failed. Other work left the runs 1 to 5 seeds a second, so each was stopped before its planned 5,000.
+
+|Code|Ranges, in each of the five families|Seeds|
+|-|-|-|
+|The code of 826f3fcb|690000, 1950000, 1980000 and 1990000, from offset 5,000|1,610|
+|With 0ee9a3ad and 17c0fdc9|Those four, from offsets 7,000 and 8,000 (the latter in the first three families)|770|
+|With 0ee9a3ad and 17c0fdc9|All 16 ranges, from offset 6,000|4,368|
+
 ## `scripts/test` on two cores
 
 At 29be1446 it finished in 76 minutes, as root, on two cores that other work also used: 11 for the unit tests, 34 for the simulations and the clusters on virtual time, and 31 for those on real time. Only the README's count of known issues failed, which that commit had wrong.
