@@ -17,6 +17,6 @@ The verdicts are by a model that wrote none of these commits. [The earlier list]
 |37d6868e, be017552, 0ee9a3ad|Three expected failures become tests|Stricter; the former schedule of the first and the seed of the last stay|
 |17c0fdc9|The test of scattered proposals always has a site down|Stricter, but **one case lost**: 4 such proposals with all sites up|
 |826f3fcb|The restarted target returns with old disks|Stricter, but **one step lost**: the region no longer returns before a last read|
-|`TestDestroyRetiredKeys`|Two cases record the first disks before they expect a key's destruction|As strict: the unrecorded disks must now keep the key|
+|5f85e53d|Two cases of `TestDestroyRetiredKeys` record the first disks before they expect a key's destruction|As strict: the unrecorded disks must now keep the key|
 
-a65c7324 restores both losses of c1359d6d. The two later ones were reported to their author. A verdict that names no run is by reading.
+a65c7324 restores both losses of c1359d6d. adf3601c restores the two later ones. A verdict that names no run is by reading.
