@@ -118,3 +118,20 @@ Not measured: `PATCH` of metadata beside puts, restores, and the check of handof
 |Steal time in the rack's loss, vCPU-seconds|27, 2, 9|2, 0, 1|
 
 No cost exceeds the spread of the runs. The earlier commit had more steal time, so the table shows no gain either. The target of 52 ms is missed in all six runs. No node of this cluster has joined, so the check of joined nodes is not measured.
+
+## Merges of moving key ranges, revoked clients and the last resort of a ballot
+
+06ac0273 and ace183d2 ran alternately, with the same command and kind of guest.
+
+|Measure|`06ac0273`|`ace183d2`|
+|-|-|-|
+|Read p99, quiet, ms|68.2, 50.0, 49.6|58.1, 49.9, 49.1|
+|**Read p99, in repair, ms**|**64.2, 51.8, 51.0**|**56.2, 51.3, 49.9**|
+|Write p99, in repair, ms|396, 304, 304|294, 296, 292|
+|Repair of about 26,000 items, s|7.6, 7.5, 7.8|7.4, 7.8, 8.0|
+|Closed loop, operations a second|14,792, 17,149, 16,604|15,506, 16,749, 16,723|
+|Write p99 there, ms|933, 773, 764|1,042, 849, 808|
+|Failed requests; wrong answers|0; 0|0; 0|
+|Steal time in the rack's loss, vCPU-seconds|62, 1, 1|3, 1, 0|
+
+The main job shows no cost. At saturation, the write p99 is 6 to 12% higher in each pair, which is within the spread of the runs, and was not attributed.

@@ -120,3 +120,16 @@ No seed failed. Other work left the runs 1 to 5 seeds a second, so each was stop
 ## `scripts/test` on two cores
 
 At 29be1446 it finished in 76 minutes, as root, on two cores that other work also used: 11 for the unit tests, 34 for the simulations and the clusters on virtual time, and 31 for those on real time. Only the README's count of known issues failed, which that commit had wrong.
+
+## Campaign and ageing beside other work
+
+Each ran once, on 30 cores at load averages of 270 to 490. That is the condition under which earlier runs failed.
+
+|Run|Commit|Result|
+|-|-|-|
+|`dev campaign --duration 15m --rate 1000 --seed 4101`|06ac0273|Passed: 180 faults, 899,814 of 899,993 answered with quorums, 5,000 of 5,000 histories linearizable. One growth took 556 s, and ended only after the faults. 9,621 of 22,653 refreshes failed, which the campaign permits|
+|`dev age --seed 4102`|Between 06ac0273 and 911f01db|Passed: 300 deaths, 216,453 of 216,453 answered, PROVED, 5 racks repaired in 12.2 s|
+
+## A tester's record
+
+At 06ac0273, a model tester recorded 164,951 operations of every kind, from the library, HTTP and the CLI, in 8 campaigns under both survival goals. They had outages of regions, one-way cuts, rollbacks, full disks and map changes. Its own checker and the earlier one found no violation, and all 29,788 requests after the faults were answered. They had no wrong clocks, liars or delay between sites.

@@ -6,6 +6,8 @@
 
 **Cause.** Against replays, the gateway discarded each answer with an earlier date.
 
-**Fix.** An answer that omits no known revocation is always taken. One that omits some needs a date that is neither earlier nor in the future. Capping the date at the time of the fetch would still discard a CRL that was issued just before it.
+**Fix.** Every verified answer adds its revocations. It releases a certificate only if it is dated after each answer that has listed it, and not in the future. Capping the date at the time of the fetch would still discard a CRL that was issued just before it.
 
-**Test.** `login.TestFutureDatedListHidesNoLaterRevocation`.
+**First attempt.** It took or discarded whole answers. The model tester of the fix showed two regressions: a future-dated CRL that dropped one serial lost its new revocations, and the replay of a hold and its release undid a later revocation.
+
+**Tests.** `login.TestFutureDatedListHidesNoLaterRevocation`, `TestOnlyALaterListReleasesACertificate`.

@@ -6,6 +6,6 @@
 
 **Cause.** `pem.Decode` skips a damaged block. Three other readers already counted the blocks.
 
-**Fix.** `identity.DecodePEMBlocks` refuses such a file, and names the causes. The two lists of revocations still skip damaged blocks on purpose, because peers supply them again.
+**Fix.** `identity.DecodePEMBlocks` refuses such a file, and names the causes. It counts the last lines too, since the tester of the fix showed that a damaged first line hid a block. Text without either line, such as DER, is still ignored. The two lists of revocations still skip damaged blocks on purpose, because peers supply them again.
 
 **Test.** `login.TestPEMFileWithASkippedBlockIsRefused`.

@@ -70,10 +70,11 @@ func TestPEMFileWithASkippedBlockIsRefused(t *testing.T) {
 		content []byte
 		isValid bool
 	}{
-		"clean":           {slices.Concat(leafText, rootText), true},
-		"CR LF":           {bytes.ReplaceAll(slices.Concat(leafText, rootText), []byte("\n"), []byte("\r\n")), true},
-		"byte order mark": {slices.Concat([]byte("\ufeff"), leafText, rootText), false},
-		"no line feed":    {slices.Concat(bytes.TrimSpace(leafText), rootText, rootText), false},
+		"clean":              {slices.Concat(leafText, rootText), true},
+		"CR LF":              {bytes.ReplaceAll(slices.Concat(leafText, rootText), []byte("\n"), []byte("\r\n")), true},
+		"byte order mark":    {slices.Concat([]byte("\ufeff"), leafText, rootText), false},
+		"damaged first line": {slices.Concat(leafText[1:], rootText), false},
+		"no line feed":       {slices.Concat(bytes.TrimSpace(leafText), rootText, rootText), false},
 	} {
 		_, keyErr := ConvertKeys(testCase.content)
 		_, authorityErr := ConvertAuthorities(testCase.content)

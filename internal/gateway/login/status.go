@@ -75,7 +75,7 @@ func (c *statusCache) checkCertificate(attempt *attempt, role *Role, certificate
 		err := errStatusUnavailable
 		for key := range sourcesByKey {
 			switch state := c.states.GetValue(key); {
-			case state != nil && state.answer.revokedSerials[certificate.SerialNumber.String()]:
+			case state != nil && state.answer.listsCertificate(certificate):
 				return errCertificateRevoked
 			case state.isCurrent(attempt.now, maxKeyAge):
 				err = nil
@@ -120,9 +120,15 @@ func (c *statusCache) refreshState(ctx context.Context, key string, role *Role, 
 		return nil
 	}
 	answer, err := source.fetchAnswer(ctx, c.getTransport(role))
-	// Plain HTTP lets the network replay an answer from before a revocation.
-	if err == nil && (answer.isExpired(now) || !answer.mayReplace(&state.answer, now)) {
-		err = fmt.Errorf("the answer of %v has expired, or omits a revocation of an answer that may be later", answer.thisUpdate)
+	if err == nil && answer.isExpired(now) {
+		err = fmt.Errorf("the answer of %v has expired", answer.thisUpdate)
+	}
+	if err == nil {
+		answer.addRevocations(&state.answer, now)
+		state.answer.revokedSerials = answer.revokedSerials
+		if answer.thisUpdate.Before(state.answer.thisUpdate) && !state.answer.isFutureDated(now) {
+			err = fmt.Errorf("the answer of %v precedes an earlier one", answer.thisUpdate)
+		}
 	}
 	if state.attemptedAt, state.hasFailed = time.Now(), err != nil; state.hasFailed {
 		c.logger.Warn("cannot fetch the revocation status of a client certificate", "url", source.url, "error", err)

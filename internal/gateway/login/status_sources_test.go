@@ -118,3 +118,42 @@ func TestFutureDatedListHidesNoLaterRevocation(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyALaterListReleasesACertificate(t *testing.T) {
+	type step struct {
+		offset                        time.Duration
+		listsOther, listsLeaf, admits bool
+	}
+	for name, steps := range map[string][]step{
+		"release":                    {{-3 * time.Hour, false, true, false}, {-2 * time.Hour, false, false, true}},
+		"future list drops a serial": {{-time.Hour, true, false, true}, {2 * time.Hour, false, true, false}},
+		"after a future list":        {{2 * time.Hour, true, false, true}, {-time.Hour, false, true, false}},
+		"replayed hold and release": {
+			{-time.Hour, false, true, false}, {-3 * time.Hour, false, true, false}, {-2 * time.Hour, false, false, false},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, []int{4}, func(t *testing.T, f *fixture) {
+				s, startedAt := newStatusFixture(t, f), time.Now()
+				leaf, other := issueLeaf(t, s.root, rootStatusURL, false), issueLeaf(t, s.root, rootStatusURL, false)
+				for _, step := range steps {
+					var listed []*testCertificate
+					if step.listsOther {
+						listed = append(listed, other)
+					}
+					if step.listsLeaf {
+						listed = append(listed, leaf)
+					}
+					s.contentsByURL[rootStatusURL] = createList(t, s.root, x509.RevocationList{ThisUpdate: startedAt.Add(step.offset)}, listed...)
+					if step.admits {
+						s.requireLogin(nil, leaf)
+					} else {
+						s.requireLogin(errCertificateRevoked, leaf)
+					}
+					s.requireLogin(nil, issueLeaf(t, s.root, rootStatusURL, false))
+					time.Sleep(keyRefreshAge)
+				}
+			})
+		})
+	}
+}

@@ -26,8 +26,8 @@ var issuingDistributionPointID = asn1.ObjectIdentifier{2, 5, 29, 28}
 
 // statusAnswer is a verified CRL or OCSP response.
 type statusAnswer struct {
-	// revokedSerials holds decimal serial numbers.
-	revokedSerials map[string]bool
+	// revokedSerials maps a decimal serial number to the latest thisUpdate of the answers that have listed it.
+	revokedSerials map[string]time.Time
 	// nextUpdate is zero if the issuer has named no end.
 	thisUpdate, nextUpdate time.Time
 }
@@ -36,15 +36,26 @@ func (a *statusAnswer) isExpired(now time.Time) bool {
 	return !a.nextUpdate.IsZero() && now.After(a.nextUpdate)
 }
 
-// mayReplace reports whether a hides no revocation of held, unless its date shows that the issuer has withdrawn it.
-// A date after now shows nothing.
-func (a *statusAnswer) mayReplace(held *statusAnswer, now time.Time) bool {
-	for serial, isRevoked := range held.revokedSerials {
-		if isRevoked && !a.revokedSerials[serial] {
-			return !a.thisUpdate.Before(held.thisUpdate) && !a.thisUpdate.After(now.Add(token.MaxClockSkew))
+func (a *statusAnswer) isFutureDated(now time.Time) bool {
+	return a.thisUpdate.After(now.Add(token.MaxClockSkew))
+}
+
+// addRevocations adds those of held that a does not release.
+//
+// Invariant: every verified answer adds its revocations. Only an answer that is dated after each one that has listed
+// a certificate, and not after now, releases it, because plain HTTP lets the network replay any other.
+func (a *statusAnswer) addRevocations(held *statusAnswer, now time.Time) {
+	isFuture := a.isFutureDated(now)
+	for serial, listedAt := range held.revokedSerials {
+		if _, isListed := a.revokedSerials[serial]; !a.thisUpdate.After(listedAt) || isFuture && !isListed {
+			a.revokedSerials[serial] = listedAt
 		}
 	}
-	return true
+}
+
+func (a *statusAnswer) listsCertificate(certificate *x509.Certificate) bool {
+	_, isListed := a.revokedSerials[certificate.SerialNumber.String()]
+	return isListed
 }
 
 // statusSource is a URL at which issuer publishes whether certificate is revoked.
@@ -109,9 +120,9 @@ func (s statusSource) parseList(content []byte) (answer statusAnswer, err error)
 			return answer, fmt.Errorf("the CRL has extension %v, so it may omit the certificate", extension.Id)
 		}
 	}
-	answer = statusAnswer{revokedSerials: map[string]bool{}, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate}
+	answer = statusAnswer{revokedSerials: map[string]time.Time{}, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate}
 	for _, entry := range list.RevokedCertificates {
-		answer.revokedSerials[entry.SerialNumber.String()] = true
+		answer.revokedSerials[entry.SerialNumber.String()] = list.ThisUpdate
 	}
 	return answer, nil
 }
@@ -150,11 +161,13 @@ func (s statusSource) parseResponse(content []byte) (answer statusAnswer, err er
 	if response.Status == ocsp.Unknown {
 		return answer, errors.New("the OCSP responder does not know the certificate")
 	}
-	answer = statusAnswer{thisUpdate: response.ThisUpdate, nextUpdate: response.NextUpdate}
+	answer = statusAnswer{revokedSerials: map[string]time.Time{}, thisUpdate: response.ThisUpdate, nextUpdate: response.NextUpdate}
 	if answer.nextUpdate.IsZero() {
 		answer.nextUpdate = answer.thisUpdate.Add(maxKeyAge)
 	}
-	answer.revokedSerials = map[string]bool{s.certificate.SerialNumber.String(): response.Status != ocsp.Good}
+	if response.Status != ocsp.Good {
+		answer.revokedSerials[s.certificate.SerialNumber.String()] = response.ThisUpdate
+	}
 	return answer, nil
 }
 
