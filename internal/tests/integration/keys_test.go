@@ -188,7 +188,7 @@ func (f *keyFixture) rotateAuthority() {
 		}
 		return nil
 	})
-	f.expectExitCode(exitUnavailable, "get", "app/0000", "--config", f.getFile("revoked.toml"), "--timeout", "1s")
+	f.expectExitCode(exitPermissionDenied, "get", "app/0000", "--config", f.getFile("revoked.toml"), "--timeout", "1s")
 	f.expectFailure("private key", "certificate", "issue", "late", "--operator", "--authority-key", oldKey, "--output-directory", f.directory)
 }
 
