@@ -10,4 +10,6 @@
 
 **First attempt.** It took or discarded whole answers. The model tester of the fix showed two regressions: a future-dated CRL that dropped one serial lost its new revocations, and the replay of a hold and its release undid a later revocation.
 
+**Limit.** A replay of a future-dated answer releases a certificate once its date is less than a minute ahead, unless a later answer has listed it. That needs both the issuer's wrong clock and control of the network.
+
 **Tests.** `login.TestFutureDatedListHidesNoLaterRevocation`, `TestOnlyALaterListReleasesACertificate`.

@@ -15,6 +15,8 @@
 |Each forward step over 7 s|A stalled disk looks the same, so a loaded cluster would have gaps without a read|
 |Distrust a chain from a backward step until the opposite one|After the correction of a fast clock, the gap would last until a restart|
 
+**A restart.** The model tester of the fix restarted two sites with fast clocks. The time for which they had been stopped then seemed to last 90 s longer, and hid a read. That time is now covered only if neither adjacent segment has an omission (`TestReadAfterARestartWithAFastClockIsAGap`), whatever its cause.
+
 **Cost.** A pause of two sites for over 30 s is a gap for its whole segment. Extracts that a collector has already written are not marked.
 
 **Open.** [A steady error](steady-clock-error-hides-read-from-access-query.md) still hides a read.

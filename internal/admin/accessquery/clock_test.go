@@ -72,3 +72,29 @@ func TestSteadilySlowClocksHideARead(t *testing.T) {
 		require.Equal(t, []string{"library 8"}, listReaders(report))
 	})
 }
+
+func TestReadAfterARestartWithAFastClockIsAGap(t *testing.T) {
+	runWithLogs(t, func(t *testing.T, f *fixture) {
+		f.stopNodes()
+		f.clockOffset.Store(int64(90 * time.Second))
+		for node := range f.credentials {
+			f.startNode(node)
+		}
+		time.Sleep(20 * time.Second)
+		since := time.Now()
+		f.sendShares("library", testPath)
+		time.Sleep(time.Second)
+		options := f.getOptions(since)
+		f.clockOffset.Store(0)
+		time.Sleep(5 * step)
+		report, err := RunQuery(t.Context(), options)
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(report.Gaps), "have no complete log")
+
+		since = time.Now()
+		f.sendShares("library", testPath)
+		report = f.runQuery(since)
+		require.Empty(t, report.Gaps)
+		require.Equal(t, []string{"library 8"}, listReaders(report))
+	})
+}

@@ -70,7 +70,8 @@ func listCovered(spans []span, losses []audit.DeclaredLoss) (covered []interval)
 			openedAt = previousEnd
 		case current.SegmentIndex > 0:
 			openedAt = start
-		case isLinked:
+		// A clock that has stepped in either segment may have misdated the stop or the start.
+		case isLinked && !current.HasOmission && (index == 0 || !spans[index-1].HasOmission):
 			stopped := interval{previousEnd, openedAt}
 			for _, loss := range losses {
 				if int64(loss.DeclaredAt) > previousEnd {

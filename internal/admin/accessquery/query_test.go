@@ -161,7 +161,7 @@ func TestOnlyAClosedAndLinkedLifeCoversTheTimeUntilTheNext(t *testing.T) {
 		"crash":       {func(first, _ *span) { first.Seal = msglog.SealNone }, []interval{{20, 30}}},
 		"wipe":        {func(_, second *span) { second.Predecessor = nil }, []interval{{20, 30}}},
 		"lost life":   {func(_, second *span) { second.Predecessor = new(msglog.Position) }, []interval{{20, 30}}},
-		"omission":    {func(_, second *span) { second.HasOmission = true }, []interval{{30, 40}}},
+		"omission":    {func(_, second *span) { second.HasOmission = true }, []interval{{20, 40}}},
 		"replacement": {func(first, _ *span) { first.incarnation = 2 }, []interval{{0, 10}}},
 	} {
 		spans := []span{second, first}
