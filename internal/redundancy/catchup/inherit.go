@@ -18,7 +18,8 @@ import (
 // every quorum of the previous range version, which therefore can neither hide a vote
 // from the member nor form again. docs/reference/map-changes.md has the argument.
 
-// getSettledVersion returns the highest version up to which every move has finished.
+// getSettledVersion returns the highest version up to which every move has finished. It covers each finished move,
+// because `rebalance` finishes moves in the order of their join versions.
 func getSettledVersion(clusterMap *placement.Map) uint64 {
 	version := clusterMap.Version
 	for _, move := range clusterMap.Moves {

@@ -26,13 +26,22 @@ func selectLostMoves(clusterMap *placement.Map, plan []placement.PlannedMove) []
 	return selectBatch(moves, len(moves))
 }
 
-// omitBlockingMoves returns the moves of clusterMap, without those of the key ranges that have two removed groups.
+// omitBlockingMoves returns the moves of clusterMap that are later than each move of a key range with two removed groups.
 //
 // Invariant: each key range has a write quorum before a rebuild starts, because that waits for ballots. A move from
 // before the loss keeps its key range from replacing a lost group, so it ends first.
+//
+// Invariant: each finished move has a lower join version than each unfinished one, so a batch ends as a whole. A group
+// that restarts regains the votes of its finished moves only up to the version before the oldest unfinished move.
 func omitBlockingMoves(clusterMap *placement.Map) []placement.Move {
+	var blockingVersion uint64
+	for _, move := range clusterMap.Moves {
+		if countRemovedPrimaries(clusterMap, move.Range) >= maxLostGroupCount {
+			blockingVersion = max(blockingVersion, clusterMap.GetRangeVersion(move.Range))
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(clusterMap.Moves), func(move placement.Move) bool {
-		return countRemovedPrimaries(clusterMap, move.Range) >= maxLostGroupCount
+		return clusterMap.GetRangeVersion(move.Range) <= blockingVersion
 	})
 }
 

@@ -46,6 +46,24 @@ func TestKeyRangeReplacesTwoLostGroupsInTurn(t *testing.T) {
 	}
 }
 
+func TestBlockingMoveEndsWithItsWholeBatch(t *testing.T) {
+	groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 4}, {Site: 5}}
+	initial, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, len(groups)), groups)
+	require.NoError(t, err)
+	copy(initial.Ranges, [][placement.StripeCount]placement.GroupID{{1, 2, 4, 5}, {1, 2, 3, 4}, {1, 2, 4, 5}, {1, 2, 4, 5}})
+	beforeLoss := initial.CreateSuccessor()
+	beforeLoss.StartMove(0, 0, 0)
+	beforeLoss.StartMove(1, 0, 0)
+	beforeLoss.StartMove(2, 2, 0)
+	afterLoss := beforeLoss.CreateSuccessor()
+	afterLoss.Groups[4].State = placement.GroupRemoved
+	afterLoss.StartMove(3, 2, 0)
+	require.Equal(t, afterLoss.Moves, omitBlockingMoves(afterLoss), "no key range has two removed groups")
+
+	afterLoss.Groups[5].State = placement.GroupRemoved
+	require.Equal(t, []placement.Move{{Range: 3, Stripe: 2, From: 4}}, omitBlockingMoves(afterLoss))
+}
+
 func TestInheritanceAwaitsNoRemovedTarget(t *testing.T) {
 	groups := []placement.Group{{Site: 0}, {Site: 1}, {Site: 2}, {Site: 3}, {Site: 0}, {Site: 4}}
 	initial, err := placement.NewMap(make([]byte, placement.SaltSize), make([]placement.Site, 5), groups)

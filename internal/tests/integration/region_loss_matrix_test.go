@@ -113,3 +113,42 @@ func TestEachKeyRangeHasAWriteQuorumBeforeTheRebuildOfALostRegion(t *testing.T) 
 		c.verifySecrets(c.client, secrets)
 	})
 }
+
+// The batch has moves of key ranges with none, one and two removed groups. Some take a stripe from a lost site while the
+// other lost site has a second stripe.
+func TestTargetRestartsAfterTheEndOfABatchFromBeforeTheLossOfARegion(t *testing.T) {
+	for _, goal := range []placement.SurvivalGoal{placement.GoalSite, placement.GoalRegion} {
+		t.Run(string(goal), func(t *testing.T) {
+			runFailoverCluster(t, goal, func(t *testing.T, c *failoverCluster) {
+				secrets, operator := c.createSecrets("moving", 48, smallSecretSize), c.newMapOperator()
+				operator.publishChange(func(next *placement.Map) { startMovesOfEachKind(next, secrets) })
+				operator.runUntil(rebalance.Change{}, func(report *rebalance.Report) bool { return report.Phase == rebalance.PhaseMoving })
+				batchVersion := c.clusterMap.Version
+				require.True(t, slices.ContainsFunc(c.clusterMap.Moves, func(move placement.Move) bool {
+					return move.From >= 4 && slices.Max(c.clusterMap.Ranges[move.Range][:]) >= 4
+				}), "no move leaves one of the sites 4 and 5 while the other is a primary group")
+				c.killNodes(listSitesNodes(4, 5)...)
+				if goal == placement.GoalRegion {
+					c.waitForState(suspension.PhaseActive, 4, 5)
+				}
+				operator.runUntil(lostRegion, func(report *rebalance.Report) bool { return report.FinishedMoveCount > 0 })
+				require.NotEmpty(t, c.clusterMap.Moves)
+				c.killNodes(listSitesNodes(0)...)
+				c.startNodes(listSitesNodes(0)...)
+				waitUntil(t, "group 0 has the votes of the batch", func() error {
+					for member, status := range c.surveyNodes()[0] {
+						if status == nil || !status.IsReady || status.InheritedVersion < batchVersion {
+							return fmt.Errorf("member %d has not caught up and inherited version %d", member, batchVersion)
+						}
+					}
+					return nil
+				})
+				c.verifyRebuild(operator.runUntil(rebalance.Change{}, nil))
+				c.verifySecrets(c.client, secrets)
+				secrets = secrets.generateNextVersions()
+				c.writeSecrets(c.client, secrets)
+				c.verifySecrets(c.client, secrets)
+			})
+		})
+	}
+}
