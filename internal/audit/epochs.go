@@ -19,6 +19,8 @@ type epochRecord struct {
 	// Unwitnessed holds the installation of each member until two agree. Event is then the first of them,
 	// which can lower a claim, but ends no other epoch and excludes no member: one log may be a lie.
 	Unwitnessed []installation
+	// MemberTimes holds the time of the installation in the log of each member, or zero. An earlier state has none.
+	MemberTimes [placement.GroupSize]uint64
 	// LoggedAt is the time of the record that created the entry.
 	LoggedAt uint64
 	// Closed holds the members whose log continues from their promise of the epoch to the end of their part in it.
@@ -36,6 +38,18 @@ type installation struct {
 func (r *epochRecord) isWitnessed() bool { return r.InstalledAt != 0 && len(r.Unwitnessed) == 0 }
 
 func (r *epochRecord) isWitnessedActive() bool { return r.isWitnessed() && r.isActive() }
+
+// getPredecessorEnd returns the time at which r has ended the earlier epochs.
+//
+// Invariant: InstalledAt is on the slowest clock, so it ends no finding and no loss if most members date the
+// installation over margin later. The median also keeps one liar from delaying that end.
+func (r *epochRecord) getPredecessorEnd(margin uint64) uint64 {
+	times := slices.DeleteFunc(slices.Clone(r.MemberTimes[:]), func(instant uint64) bool { return instant == 0 })
+	if slices.Sort(times); len(times) > 0 && times[len(times)/2] > r.InstalledAt+margin {
+		return times[len(times)/2]
+	}
+	return r.InstalledAt
+}
 
 // hasOneSource reports whether at most one member has logged the epoch.
 func (r *epochRecord) hasOneSource() bool {
@@ -105,12 +119,15 @@ func (a *auditor) closeEpoch(node *party, epoch placement.Epoch, instant uint64)
 func (a *auditor) addInstallation(group placement.GroupID, claim installation, isWitnessed bool) {
 	a.updateReport(func(*Report) {
 		record := a.getEpoch(group, claim.Event.Epoch, claim.InstalledAt)
-		switch {
-		case record == nil:
+		if record == nil {
 			return
-		case record.isWitnessed():
+		}
+		if member := claim.Event.Member; int(member) < len(record.MemberTimes) {
+			record.MemberTimes[member] = cmp.Or(record.MemberTimes[member], claim.InstalledAt)
+		}
+		if record.isWitnessed() {
 			record.InstalledAt = min(record.InstalledAt, claim.InstalledAt)
-		default:
+		} else {
 			record.addClaim(claim, isWitnessed)
 		}
 		if !record.isWitnessed() {
@@ -147,7 +164,11 @@ func (r *epochRecord) addClaim(claim installation, isWitnessed bool) {
 func (a *auditor) addGroups(groups map[placement.GroupID]*groupHistory) {
 	for group, added := range groups {
 		for _, record := range added.Epochs {
-			a.getEpoch(group, record.Event.Epoch, record.LoggedAt).Closed |= record.Closed
+			merged := a.getEpoch(group, record.Event.Epoch, record.LoggedAt)
+			merged.Closed |= record.Closed
+			for member, instant := range record.MemberTimes {
+				merged.MemberTimes[member] = cmp.Or(merged.MemberTimes[member], instant)
+			}
 			if record.isWitnessed() {
 				a.addInstallation(group, installation{record.Event, record.InstalledAt}, true)
 			}
@@ -210,7 +231,7 @@ func (a *auditor) findExclusion(subject party, from uint64) (leftAt uint64) {
 		case record.Event.Members.Contains(member) && record.Event.Incarnations[member] == incarnation:
 			leftAt = 0
 		case leftAt == 0 && record.isWitnessed():
-			leftAt = max(record.InstalledAt, from)
+			leftAt = max(record.getPredecessorEnd(a.margin), from)
 		}
 	}
 	if leftAt == 0 && saved.RemovedAt != 0 {
@@ -292,7 +313,7 @@ func (a *auditor) concludeEpochs() {
 				a.concludeEpoch(group, record, cmp.Or(endedAt, a.until), isPast)
 			}
 			if record.isWitnessed() {
-				endedAt = a.round.getUpperBound(record.InstalledAt)
+				endedAt = a.round.getUpperBound(record.getPredecessorEnd(a.margin))
 			}
 		}
 	}
@@ -354,7 +375,7 @@ func (a *auditor) closeFinishedLives() {
 }
 
 // forgetEpochs removes the oldest concluded epochs. One that awaits a log stays.
-func (h *groupHistory) forgetEpochs() {
+func (h *groupHistory) forgetEpochs(margin uint64) {
 	excessCount := len(h.Epochs) - retainedEpochCount
 	for _, record := range h.Epochs[:max(excessCount, 0)] {
 		if !record.IsConcluded {
@@ -364,7 +385,7 @@ func (h *groupHistory) forgetEpochs() {
 			if record.isActive() && record.Event.Members.Contains(member) {
 				h.AbsentFrom[member] = 0
 			} else if record.isWitnessedActive() {
-				h.AbsentFrom[member] = cmp.Or(h.AbsentFrom[member], record.InstalledAt)
+				h.AbsentFrom[member] = cmp.Or(h.AbsentFrom[member], record.getPredecessorEnd(margin))
 			}
 		}
 		h.ForgottenNumber, h.Epochs = record.Event.Epoch.Number, h.Epochs[1:]

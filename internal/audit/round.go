@@ -250,7 +250,7 @@ func (a *auditor) collectFacts(ctx context.Context, files *shardFiles) error {
 	if r.hasUnknownGroup.Load() && !r.hasDeadline && !r.isPersistent("unknown group") {
 		return errors.New("a log names a group that the cluster map lacks; the audit waits for a newer map")
 	}
-	r.updateUndatedPeriods()
+	a.updateUndatedPeriods()
 	a.checkContinuity()
 	a.decideLogs()
 	facts := a.newFactWriter(files)

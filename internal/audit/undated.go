@@ -39,8 +39,13 @@ func (d *blockDates) addDates(other blockDates) {
 }
 
 // updateUndatedPeriods runs once the round has read its blocks.
-func (r *round) updateUndatedPeriods() {
+func (a *auditor) updateUndatedPeriods() {
+	r := a.round
 	periods := r.UndatedPeriods
+	// A jump of the auditor's own clock can have closed a period. Open, it contains the later ones.
+	if index := slices.IndexFunc(periods, a.hasImpossibleEnd); index >= 0 {
+		periods = append(periods[:index], undatedPeriod{From: periods[index].From, Until: never})
+	}
 	if from := r.dates.undatedFrom; from != 0 {
 		if index := slices.IndexFunc(periods, func(p undatedPeriod) bool { return p.Until >= from }); index >= 0 {
 			from, periods = min(from, periods[index].From), periods[:index]
@@ -53,6 +58,26 @@ func (r *round) updateUndatedPeriods() {
 		periods[1].From, periods = periods[0].From, periods[1:]
 	}
 	r.UndatedPeriods = periods
+}
+
+// hasImpossibleEnd reports whether undated is closed at a time that neither the auditor's clock nor the logs of most
+// nodes have reached.
+//
+// Invariant: the auditor's clock alone lowers no end. It may be the slow one, and an early end permits a false proof.
+func (a *auditor) hasImpossibleEnd(undated undatedPeriod) bool {
+	if undated.Until == never || !a.isInFuture(undated.Until) {
+		return false
+	}
+	var nodeCount, earlierCount int
+	for subject, lives := range a.lives {
+		if !subject.isNode() || len(lives) == 0 {
+			continue
+		}
+		if nodeCount++; lives[len(lives)-1].EndedAt+a.margin < undated.Until {
+			earlierCount++
+		}
+	}
+	return 2*earlierCount > nodeCount
 }
 
 // getUpperBound returns the latest time of an event that the logs date at instant. It accepts nil.

@@ -16,6 +16,6 @@
 
 **Cost.** A proof can start only after the correction of the clock, and separate losses in that period can count as simultaneous. The state has one more field, which an earlier state decodes as empty.
 
-**Limit.** The listed ends of lost logs can still be too early. By reading, a node whose clock is over one margin behind can still backdate a finding, which is outside the audit's stated bound on clock skew.
+**Limit.** The listed ends of lost logs can still be too early. [Slow clocks](slow-clock-backdates-audit-gap.md) can still backdate a finding. This fix caused [a regression](brief-fast-collector-blocks-later-proofs.md).
 
 **Test.** `audit.TestFastClocksDoNotBackdateAFinding`, which also requires the later proof, and `TestFastClocksHideNoOverlapOfLossesInTwoSites`. The script passes with both triggers.
