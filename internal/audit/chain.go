@@ -46,6 +46,8 @@ type chainState struct {
 	RemovedAt uint64
 	// IsFirstRead is false if the saved state may have read and dropped the chain of this client before.
 	IsFirstRead bool
+	// IsUndated is true if the last block had a time in the auditor's future.
+	IsUndated bool
 }
 
 // anchor is a position that another log or a statement requires of a chain.
@@ -451,6 +453,7 @@ func (s *scanner) scanSegment(current *chain, segment msglog.Segment) (*segmentS
 				scan.state.EndedAt = max(endedAt, headerTime)
 			}
 			if position != resumeAt {
+				scan.state.IsUndated = isInFuture
 				dates.addBlock(scan.state.EndedAt, isInFuture)
 			}
 		}

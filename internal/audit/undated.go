@@ -3,6 +3,8 @@ package audit
 import (
 	"slices"
 	"time"
+
+	"github.com/wayward-custody/sharevault/internal/storage/msglog"
 )
 
 // maxUndatedPeriodCount bounds the saved periods. Beyond it, the two oldest are joined.
@@ -51,13 +53,31 @@ func (a *auditor) updateUndatedPeriods() {
 			from, periods = min(from, periods[index].From), periods[:index]
 		}
 		periods = append(periods, undatedPeriod{From: from, Until: never})
-	} else if last := len(periods) - 1; last >= 0 && periods[last].Until == never && r.dates.latestPossible != 0 && !r.hasBacklog {
+	} else if last := len(periods) - 1; last >= 0 && periods[last].Until == never && r.dates.latestPossible != 0 &&
+		!r.hasBacklog && !a.hasUndatedLog() {
 		periods[last].Until = max(r.dates.latestPossible, getMicroseconds(time.Now()))
 	}
 	if len(periods) > maxUndatedPeriodCount {
 		periods[1].From, periods = periods[0].From, periods[1:]
 	}
 	r.UndatedPeriods = periods
+}
+
+// hasUndatedLog reports whether the log of a node in service still ends with an undated block, and can continue.
+//
+// Invariant: its silence shows no correction. The remaining nodes can share the auditor's slow clock.
+func (a *auditor) hasUndatedLog() bool {
+	for subject, lives := range a.lives {
+		if !subject.isNode() || len(lives) == 0 {
+			continue
+		}
+		last := lives[len(lives)-1]
+		isLost := last.IsFinished && last.Seal != msglog.SealClosed
+		if last.IsUndated && !isLost && !a.isOutOfService(subject.Node) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasImpossibleEnd reports whether undated is closed at a time that neither the auditor's clock nor the logs of most

@@ -99,6 +99,32 @@ func TestSlowCollectorShortensNoUndatedPeriod(t *testing.T) {
 	require.Equal(t, []undatedPeriod{expected}, a.round.UndatedPeriods)
 }
 
+// To the collector, fast clocks in group 1 are the same as slow clocks of its own and of all other groups.
+func TestSilenceOfUndatedLogsEndsNoUndatedPeriod(t *testing.T) {
+	runWithCollector(t, "delayed group", func(t *testing.T, c *collector) {
+		c.runSteps(stepDuration)
+		for member := range placement.GroupSize {
+			c.clockOffsets.Store(c.getNode(1, member), year)
+		}
+		c.runSteps(stepDuration)
+		c.destroyDisk(c.getNode(1, 0))
+		c.killNode(c.getNode(1, 1))
+		c.runSteps(stepDuration)
+		for member := range placement.GroupSize {
+			c.isDelayed[c.getNode(1, member).getSubject()] = true
+		}
+		c.clockOffsets.Clear()
+		c.settleAudit()
+		c.reopenState()
+		resumedAt := time.Now()
+		clear(c.isDelayed)
+		// The two dead members stay undated, and must not keep the period open.
+		report := c.settleAudit()
+		require.WithinRange(t, report.AffectedUntil, resumedAt, resumedAt.Add(2*stepDuration), report.FormatText())
+		require.True(t, report.hasLaterProof(), report.FormatText())
+	})
+}
+
 // slowDownClocks sets the clocks of members of group 1 back by 3 margins.
 func (c *collector) slowDownClocks(members placement.MemberSet) {
 	c.runSteps(6 * testMargin)

@@ -1,0 +1,1 @@
+../clock-jump-renews-into-the-future/clock_cluster.py

@@ -1,0 +1,1 @@
+../clock-jump-renews-into-the-future/shift_clock.c
