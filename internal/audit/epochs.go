@@ -41,12 +41,12 @@ func (r *epochRecord) isWitnessedActive() bool { return r.isWitnessed() && r.isA
 
 // getPredecessorEnd returns the time at which r has ended the earlier epochs.
 //
-// Invariant: InstalledAt is on the slowest clock, so it ends no finding and no loss if most members date the
-// installation over margin later. The median also keeps one liar from delaying that end.
-func (r *epochRecord) getPredecessorEnd(margin uint64) uint64 {
+// Invariant: InstalledAt is on the slowest clock, so it is only a lower bound. A minority of slow clocks
+// cannot lower the median of the members' times, and one liar cannot raise it.
+func (r *epochRecord) getPredecessorEnd() uint64 {
 	times := slices.DeleteFunc(slices.Clone(r.MemberTimes[:]), func(instant uint64) bool { return instant == 0 })
-	if slices.Sort(times); len(times) > 0 && times[len(times)/2] > r.InstalledAt+margin {
-		return times[len(times)/2]
+	if slices.Sort(times); len(times) > 0 {
+		return max(r.InstalledAt, times[len(times)/2])
 	}
 	return r.InstalledAt
 }
@@ -231,7 +231,7 @@ func (a *auditor) findExclusion(subject party, from uint64) (leftAt uint64) {
 		case record.Event.Members.Contains(member) && record.Event.Incarnations[member] == incarnation:
 			leftAt = 0
 		case leftAt == 0 && record.isWitnessed():
-			leftAt = max(record.getPredecessorEnd(a.margin), from)
+			leftAt = max(record.getPredecessorEnd(), from)
 		}
 	}
 	if leftAt == 0 && saved.RemovedAt != 0 {
@@ -313,7 +313,7 @@ func (a *auditor) concludeEpochs() {
 				a.concludeEpoch(group, record, cmp.Or(endedAt, a.until), isPast)
 			}
 			if record.isWitnessed() {
-				endedAt = a.round.getUpperBound(record.getPredecessorEnd(a.margin))
+				endedAt = a.round.getUpperBound(record.getPredecessorEnd())
 			}
 		}
 	}
@@ -375,7 +375,7 @@ func (a *auditor) closeFinishedLives() {
 }
 
 // forgetEpochs removes the oldest concluded epochs. One that awaits a log stays.
-func (h *groupHistory) forgetEpochs(margin uint64) {
+func (h *groupHistory) forgetEpochs() {
 	excessCount := len(h.Epochs) - retainedEpochCount
 	for _, record := range h.Epochs[:max(excessCount, 0)] {
 		if !record.IsConcluded {
@@ -385,7 +385,7 @@ func (h *groupHistory) forgetEpochs(margin uint64) {
 			if record.isActive() && record.Event.Members.Contains(member) {
 				h.AbsentFrom[member] = 0
 			} else if record.isWitnessedActive() {
-				h.AbsentFrom[member] = cmp.Or(h.AbsentFrom[member], record.getPredecessorEnd(margin))
+				h.AbsentFrom[member] = cmp.Or(h.AbsentFrom[member], record.getPredecessorEnd())
 			}
 		}
 		h.ForgottenNumber, h.Epochs = record.Event.Epoch.Number, h.Epochs[1:]

@@ -179,7 +179,7 @@ func (a *auditor) forgetHistory(maxGapCount int) {
 	}
 	maps.DeleteFunc(a.Incarnations, func(named party, _ uint64) bool { return r.isRetired(named, msglog.ChainID{}) })
 	for _, saved := range a.Groups {
-		saved.forgetEpochs(a.margin)
+		saved.forgetEpochs()
 	}
 	isGone := func(holder keyHolder) bool { return holder.Node.Incarnation < r.getRetirement(holder.Node).Incarnation }
 	a.Strays.Unmaskers = slices.DeleteFunc(a.Strays.Unmaskers, isGone)

@@ -6,9 +6,9 @@
 
 **Cause.** An epoch has the earliest time that a member has logged, and that time also ended the findings and losses of the previous epoch.
 
-**Fixed for a minority.** The state keeps each member's time. If their median is over one margin after the earliest, it ends the previous epoch (`getPredecessorEnd`). The latest time would let one liar delay that end. The cost is 10 integers for each saved epoch, which an earlier state decodes as zero. `audit.TestMinorityOfSlowClocksDoesNotBackdateAFinding` shows it.
+**Fixed for a minority.** The state keeps each member's time. Their median ends the previous epoch (`getPredecessorEnd`). A first version used it only beyond one margin, and failed on real processes with one node 90 s slow: its times were only 45 s early, apparently because a segment's header bounds them. The latest time would let one liar delay that end. The cost is 10 integers for each saved epoch, which an earlier state decodes as zero. `audit.TestMinorityOfSlowClocksDoesNotBackdateAFinding` shows it.
 
-**Open.** The median does not help if most members are slow, as with a site's wrong time server: `audit.TestSlowClocksOfAGroupBackdateAFinding` is expected to fail. By reading, the same holds if only slow members' logs have arrived when a loss is recorded, and for times that come from one log, such as the start of a replacement. All of this exceeds the audit's stated bound on clock skew.
+**Open.** The median does not help if most members are slow, as with a site's wrong time server: `audit.TestSlowClocksOfAGroupBackdateAFinding` is expected to fail. By reading, the same holds if only slow members' logs have arrived when a loss is recorded, and for times that come from one log, such as the start of a replacement.
 
 |Option, on paper|Assessment|
 |-|-|
