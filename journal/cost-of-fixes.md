@@ -135,3 +135,20 @@ No cost exceeds the spread of the runs. The earlier commit had more steal time, 
 |Steal time in the rack's loss, vCPU-seconds|62, 1, 1|3, 1, 0|
 
 The main job shows no cost. At saturation, the write p99 is 6 to 12% higher in each pair, which is within the spread of the runs, and was not attributed.
+
+## All fixes since the release
+
+9494dd22 and f1e5ab33 ran alternately, with the same command and kind of guest. f1e5ab33 then also ran the two slow faults, for [the manual](../docs/benchmarks.md).
+
+|Measure|`9494dd22`|`f1e5ab33`|
+|-|-|-|
+|Read p99, quiet, ms|51.4, 51.4, 47.9|49.6, 49.9, 49.9|
+|**Read p99, in repair, ms**|**52.6, 51.9, 48.2**|**50.6, 51.6, 50.3**|
+|Write p99, in repair, ms|286, 295, 277|288, 278, 311|
+|Repair of about 26,000 items, s|7.8, 7.5, 7.9|8.0, 7.8, 7.5|
+|Closed loop, operations a second|15,909, 16,306, 16,137|16,334, 16,838, 16,874|
+|Read; write p50 there, ms|81, 75, 75; 388, 365, 374|67, 68, 69; 444, 441, 446|
+|Failed requests; wrong answers|0; 0|0; 0|
+|Steal time in the rack's loss, vCPU-seconds|2, 5, 1|1, 1, 1|
+
+The main job shows neither cost nor gain: both commits meet 52 ms on a quiet host, and the best run is the release's. At saturation, reads are about 10% faster and writes 19% slower. The repair beside stopped members rebuilt 38,599, 39,318 and 38,825 items; the size of that rack was not recorded.

@@ -133,3 +133,12 @@ Each ran once, on 30 cores at load averages of 270 to 490. That is the condition
 ## A tester's record
 
 At 06ac0273, a model tester recorded 164,951 operations of every kind, from the library, HTTP and the CLI, in 8 campaigns under both survival goals. They had outages of regions, one-way cuts, rollbacks, full disks and map changes. Its own checker and the earlier one found no violation, and all 29,788 requests after the faults were answered. They had no wrong clocks, liars or delay between sites.
+
+## Last checks of the fixes since 9494dd22
+
+|Check|Commit|Result|
+|-|-|-|
+|5,040 new seeds: 63 from offset 8,200 of each of the 16 ranges, in each family|f1e5ab33|None failed|
+|The 168 testers' scripts, once each, on saturated cores|76892700|166 passed. `chain-restore-stops-at-unfinished-put` failed in its set-up, and its adapted copy passed. `frequent-epochs-stop-repair` repaired all but 8 shares of latest versions in time, but only 38% of the retained ones, where it requires half|
+|The README's commands and `scripts/test`, from a fresh clone, without root, on 2 cores|06ac0273|All passed. The tests took 91 minutes, beside other work on the machine|
+|[Upgrades](upgrade-check.md) from 4434d3a and 9494dd22, with 2 dead nodes and 96 interrupted puts|06ac0273|Both passed|

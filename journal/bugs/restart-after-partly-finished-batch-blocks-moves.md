@@ -13,6 +13,6 @@
 |End no move early, and let the rebuild skip key ranges without a write quorum|They refuse writes for the whole rebuild|
 |**End the whole batch**|The planner alone changes|
 
-**Cost.** A move of that batch may have left a lost group while its key range has a second one. It now ends before its stripe is rebuilt, so both stripes of those secrets are rebuilt together. `PlanMove` refreshes such a secret before either stripe moves, and `deferRefresh` covers a later need. From then on, the limit of two lost groups in `rebalance --lost-*` no longer counts that source, although the stripe may await its rebuild. The same holds after any finished move from a removed group. A map that already has a partly finished batch is not repaired.
+**Cost.** A move of that batch may have left a lost group while its key range has a second one. It now ends before its stripe is rebuilt, so both stripes of those secrets are rebuilt together. `PlanMove` refreshes such a secret before either stripe moves, and `deferRefresh` covers a later need. From then on, the limit of two lost groups in `rebalance --lost-*` no longer counts that source, although the stripe may await its rebuild. [That was a bug](third-loss-after-ended-batch-is-not-refused.md). A map that already has a partly finished batch is not repaired.
 
 **Tests.** `rebalance.TestBlockingMoveEndsWithItsWholeBatch` and `integration.TestTargetRestartsAfterTheEndOfABatchFromBeforeTheLossOfARegion` fail without the fix. The [tester's script](../_scripts/finds/restart-after-partly-finished-batch-blocks-moves/README.md) passes. It waits for a partly finished batch, which no longer occurs, so a variant restarted the site 2 s after the end of the batch.

@@ -157,12 +157,13 @@ func TestOnlyAClosedAndLinkedLifeCoversTheTimeUntilTheNext(t *testing.T) {
 		changeSpans func(first, second *span)
 		expected    []interval
 	}{
-		"restart":     {func(_, _ *span) {}, nil},
-		"crash":       {func(first, _ *span) { first.Seal = msglog.SealNone }, []interval{{20, 30}}},
-		"wipe":        {func(_, second *span) { second.Predecessor = nil }, []interval{{20, 30}}},
-		"lost life":   {func(_, second *span) { second.Predecessor = new(msglog.Position) }, []interval{{20, 30}}},
-		"omission":    {func(_, second *span) { second.HasOmission = true }, []interval{{20, 40}}},
-		"replacement": {func(first, _ *span) { first.incarnation = 2 }, []interval{{0, 10}}},
+		"restart":                  {func(_, _ *span) {}, nil},
+		"crash":                    {func(first, _ *span) { first.Seal = msglog.SealNone }, []interval{{20, 30}}},
+		"wipe":                     {func(_, second *span) { second.Predecessor = nil }, []interval{{20, 30}}},
+		"lost life":                {func(_, second *span) { second.Predecessor = new(msglog.Position) }, []interval{{20, 30}}},
+		"omission":                 {func(_, second *span) { second.HasOmission = true }, []interval{{20, 40}}},
+		"omission before the stop": {func(first, _ *span) { first.HasOmission = true }, []interval{{0, 30}}},
+		"replacement":              {func(first, _ *span) { first.incarnation = 2 }, []interval{{0, 10}}},
 	} {
 		spans := []span{second, first}
 		testCase.changeSpans(&spans[1], &spans[0])

@@ -58,7 +58,11 @@ type Change struct {
 
 // applyTo changes next, and refuses a result in which key ranges could not move.
 func (c Change) applyTo(next *placement.Map) error {
-	hadEnoughRegions := next.CheckRegions() == nil
+	hadEnoughRegions, wasReplacing := next.CheckRegions() == nil, isReplacingLostGroup(next)
+	removed, removedSites := listGroupsInState(next, placement.GroupRemoved), map[int]bool{}
+	for _, group := range removed {
+		removedSites[next.Groups[group].Site] = true
+	}
 	for _, part := range []struct {
 		selection Selection
 		state     placement.GroupState
@@ -90,6 +94,13 @@ func (c Change) applyTo(next *placement.Map) error {
 			return fmt.Errorf("key range %d would have lost the groups %v, expected at most %d; "+
 				"bring the others back, or see `sharevault recover`", index, lost, maxLostGroupCount)
 		}
+	}
+	// A move can end before its stripe is rebuilt or has left its source, and the map then forgets that source. So
+	// the count above is complete only for the first maxLostGroupCount sites, or once all groups are replaced.
+	if wasReplacing && len(removedSites) >= maxLostGroupCount && !c.AcceptsDataLoss &&
+		len(listGroupsInState(next, placement.GroupRemoved)) > len(removed) {
+		return errors.New("the stripes of earlier lost groups are not all rebuilt, so this loss can leave secrets with fewer " +
+			"than 8 shares, permanently; bring it back until `sharevault rebalance` has finished, or add --accept-data-loss")
 	}
 	if err := next.Validate(); err != nil {
 		return err

@@ -17,6 +17,13 @@ func countRemovedPrimaries(clusterMap *placement.Map, index placement.RangeIndex
 	return clusterMap.SelectRemovedStripes(clusterMap.Ranges[index]).Count()
 }
 
+// isReplacingLostGroup reports whether a removed group is still a primary group or the source of a move.
+func isReplacingLostGroup(clusterMap *placement.Map) bool {
+	return slices.ContainsFunc(clusterMap.Ranges, func(primaries [placement.StripeCount]placement.GroupID) bool {
+		return slices.ContainsFunc(primaries[:], clusterMap.IsRemoved)
+	}) || slices.ContainsFunc(clusterMap.Moves, func(move placement.Move) bool { return clusterMap.IsRemoved(move.From) })
+}
+
 // selectLostMoves returns the moves from removed groups that can start beside the unfinished ones.
 func selectLostMoves(clusterMap *placement.Map, plan []placement.PlannedMove) []placement.PlannedMove {
 	moves := slices.DeleteFunc(slices.Clone(plan), func(planned placement.PlannedMove) bool {

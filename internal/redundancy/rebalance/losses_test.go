@@ -3,6 +3,7 @@ package rebalance
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,4 +85,34 @@ func TestInheritanceAwaitsNoRemovedTarget(t *testing.T) {
 	require.NoError(t, r.waitForInheritance(t.Context()))
 	require.False(t, isAsked[0].Load(), "group 0 is removed")
 	require.True(t, isAsked[5].Load())
+}
+
+func TestThirdLossNeedsConsentUntilTheEarlierOnesAreReplaced(t *testing.T) {
+	var groups []placement.Group
+	var sites []placement.Site
+	for site := range 7 {
+		groups, sites = append(groups, placement.Group{Site: site}), append(sites, placement.Site{Name: strconv.Itoa(site)})
+	}
+	initial, err := placement.NewMap(make([]byte, placement.SaltSize), sites, groups)
+	require.NoError(t, err)
+	for index := range initial.Ranges {
+		initial.Ranges[index] = [placement.StripeCount]placement.GroupID{0, 1, 2, 5}
+	}
+	applyLoss := func(change Change, firstRange [placement.StripeCount]placement.GroupID, removed ...placement.GroupID) error {
+		next := initial.CreateSuccessor()
+		next.Ranges[0] = firstRange
+		for _, group := range removed {
+			next.Groups[group].State = placement.GroupRemoved
+		}
+		return change.applyTo(next)
+	}
+	// The stripe of group 0 may have come from group 4, and await its rebuild.
+	unfinished, finished := [...]placement.GroupID{0, 1, 5, 6}, [...]placement.GroupID{0, 1, 5, 3}
+	third := Change{Lost: Selection{Groups: []placement.GroupID{5}}}
+	require.ErrorContains(t, applyLoss(third, unfinished, 4, 6), "--accept-data-loss")
+	require.NoError(t, applyLoss(third, finished, 4, 6))
+	require.NoError(t, applyLoss(third, unfinished, 6), "a second loss")
+	require.NoError(t, applyLoss(third, unfinished, 4, 5, 6), "a repetition")
+	third.AcceptsDataLoss = true
+	require.NoError(t, applyLoss(third, unfinished, 4, 6))
 }

@@ -1,0 +1,1 @@
+../../adapted/removed-site-blocks-status-forever/local_cluster.py

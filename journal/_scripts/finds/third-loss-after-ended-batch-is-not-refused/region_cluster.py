@@ -1,0 +1,1 @@
+../site-restart-in-failover-during-move-blocks/region_cluster.py

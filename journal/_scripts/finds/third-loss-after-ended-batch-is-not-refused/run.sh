@@ -1,0 +1,1 @@
+../../harnesses/run_scenario.sh
