@@ -61,3 +61,18 @@ Model testers of 9494dd22 listed these leads, and had no time for them. A model 
 ||`go build` gives no static binary|The guide is corrected|
 ||A host that misses the upgrade's stop looks unreachable|Not examined; availability only|
 ||A removed `repair_delay` stays on the nodes|Still so: `init` cannot tell it from an operator's edit, which it keeps|
+
+## Leads of the last testers
+
+None was examined further.
+
+|Area|Lead|
+|-|-|
+|Failover|By reading, a rolling restart of a target that has inherited only in part may lose its votes, although `node drain` approves each step|
+||After a rollback in a failover, `status` called 88% of the keys readable while all 200 probed ones were|
+||A drain left 3 sites outside a region under the goal `region`, without a consent flag|
+|Membership|By reading, a liar that permits brief epochs may avoid its turn as suspect|
+|Status|For about 25 s after a fault, the state is still "Reads failing", and the advice blames the gateways' load. Some counts read "1 stripes"|
+|Revocation|Under a revoked certificate, `export --skip-unreadable` exited with 4 after 82 s, and `import` and `rollback` also keep retrying|
+|Logins|A certificate in DER or UTF-16 inside a PEM file is ignored|
+|Backups|By reading, the key backup omits the `cluster/client.pem` that an upgrade creates|
