@@ -289,11 +289,31 @@ These are all the other runs: seed 1, 5 cores of a busy machine, files in memory
   At dc32dbb7 that step took 175 s, so a slowdown by the commits in between is not excluded.
 
 The probe of a revoked certificate now expects exit code 6, as be017552 documents; the lead model reviewed that. It held in 5 of 5 trials
-outside the program, but `site` has not run with it.
+outside the program, and in the last run of `site`, below.
 
 Of the list of promises, the program still observes nothing of: power loss and full disks, wrong clocks, lying nodes, the repair budget, scale
 and speed, erasure times, the version kept after a minute, the rights to versions, access records and `access query`, certificate renewal and
 key rotation, the map service, imports from files and Vault, a restore after a wipe or by time, Vault's clients, the Go library, monitoring and upgrades.
+
+### Runs after the last fixes
+
+A further model, which wrote none of the system, ran each scenario once at f1e5ab33: seed 1, files in memory, three at a
+time on 10 cores each. Other scripts loaded the machine at the start (load average 56). **None had a wrong answer or showed lost data.**
+
+|Scenario|Seconds|Answered|Result|
+|-|-|-|-|
+|`region`, goal `region`|327|65,997|15 of 15|
+|`site`|683|161,014|32 of 32|
+|`unattended`|290|72,824|**Exit code 1**, 16 of 17: `overload` failed as "not exercised"|
+|`region`, goal `site`|262|47,661|15 of 15|
+|`requests`|112||7 of 7|
+
+- **The surge caused no refusal.** The gateway acknowledged all 4,096 puts within 3.1 s. The slowest took 2.6 s, under the
+  3 s of waiting after which a client refuses. So this run has no evidence that overload answers 503 with `Retry-After` and
+  without effect. All 921 requests of the window afterwards were answered. That 10 cores, instead of 5, absorb the surge is an inference.
+- **`rebalance --lost-site` took under 103 s** with goal `region`, and under 58 s with goal `site`: the step's 118 and 73 s, less
+  its initial wait of 15 s. With twice the cores, this does not exclude the slowdown suspected above.
+- **39602f6c is not covered.** It landed during the runs, and makes `rebalance` ask for consent to a third lost site.
 
 ## The two earlier checks
 
