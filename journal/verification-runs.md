@@ -141,6 +141,6 @@ At 06ac0273, a model tester recorded 164,951 operations of every kind, from the 
 |5,040 new seeds: 63 from offset 8,200 of each of the 16 ranges, in each family|f1e5ab33|None failed|
 |The 168 testers' scripts, once each, on saturated cores|76892700|166 passed. `chain-restore-stops-at-unfinished-put` failed in its set-up, and its adapted copy passed. `frequent-epochs-stop-repair` repaired all but 8 shares of latest versions in time, but only 38% of the retained ones, where it requires half|
 |`frequent-epochs-stop-repair`, 3 times on 10 cores of its own|549c98a8|Passed narrowly, with 51, 53 and 55% of the retained versions|
-|The 63 other scripts that the issues name, twice each|549c98a8|125 of 126 runs passed. In the set-up of `address-change-omits-host-keys`, a joined node once stayed unreachable for a minute. Its logs were deleted, and 22 repeats under load passed, so the cause is unknown|
+|The 63 other scripts that the issues name, twice each|549c98a8|124 of 126 runs passed. The set-ups of `address-change-omits-host-keys` and `collector-runbook-starts-empty-collector` failed at the same time. By inference, they had drawn the same of their 45 subnets: one lacked the node that it had just killed, and the other had all but one unreachable. 22 repeats of the first passed|
 |The README's commands and `scripts/test`, from a fresh clone, without root, on 2 cores|06ac0273|All passed. The tests took 91 minutes, beside other work on the machine|
 |[Upgrades](upgrade-check.md) from 4434d3a and 9494dd22, with 2 dead nodes and 96 interrupted puts|06ac0273|Both passed|
